@@ -16,5 +16,6 @@ A listener's gateway was killed, and the next had slow links. It heard `97 98 95
 **Fix.** A new listener starts only once the owner has answered a renewal that was asked for after it came. That answer follows the earlier batches. This mends clients of 0.3 too, which numbers in each result would not.
 **Cost.** Starting to listen always takes a round trip to the owner. Those who come together share one.
 **A late batch.** By reasoning, one that is sent again, takes a slower path or comes from the last owner could still arrive after that answer. So the answer names the owner's last batch, and a node that lets new listeners start drops any from before it.
-Its other listeners then miss that batch, as they do when a later one overtakes it. `a_new_listener_gets_no_late_batch_that_was_sent_before_it_came` shows the rule. No run of real processes has shown the case.
+At first its other listeners then missed that batch. Now the answer also names the topic's last batch to that node, and newcomers wait up to a second for it. The shard's own last number would not do, since that batch may be another topic's.
+`a_new_listener_gets_no_late_batch_that_was_sent_before_it_came` and `a_batch_that_a_newcomers_renewal_overtakes_reaches_only_the_older_listeners` show both rules. No run of real processes has shown the case.
 **Test.** `a_new_listener_at_a_far_node_hears_nothing_that_it_may_have_heard_at_a_near_one`.

@@ -220,9 +220,12 @@ impl Owner<'_> {
                 broadcasts.keep_unsent(self.txn.cx.now, delivery, &mut changes.events);
             }
             Ok(Completion { ending: Ending::Listening, result, .. })
-                if is_renewer(&delivery.request.caller) =>
+                if is_renewer(&delivery.request.caller)
+                    && let Some(call) = delivery.request.operation.call() =>
             {
-                let last = broadcasts.last_batch((self.txn.shard, self.state.term));
+                let (leader, topic) =
+                    ((self.txn.shard, self.state.term), (object.key.clone(), call.method.clone()));
+                let last = broadcasts.last_batch(leader, &topic, delivery.reply_to.gateway);
                 *result = serde_json::to_vec(&last).expect("it is plain data").into();
             }
             _ => {}

@@ -88,6 +88,7 @@ async fn relay(
     };
     let mut renewal = Box::pin(renew_after(0, Duration::ZERO));
     let (mut recent, mut admitted) = (RecentEvents::default(), 0);
+    let mut overtaken: Option<OvertakenBatch> = None;
     loop {
         tokio::select! {
             biased;
@@ -101,20 +102,43 @@ async fn relay(
                     renewal.set(renew_after(0, Duration::ZERO));
                 } else if batch.deploy >= since && recent.add(Instant::now(), batch) {
                     feed.show(Ok(recent.to_json()));
+                    if let Some(it) = overtaken.take_if(|it| !recent.lacks(it.last)) {
+                        recent.on_renewal(Some(it.last), true);
+                        admitted = it.arrived;
+                        feed.newcomers.admit(admitted);
+                    }
                 }
             }
             (arrived, asked_at, answer) = &mut renewal => {
                 if let Some(answer) = answer {
-                    let has_newcomers = std::mem::replace(&mut admitted, arrived) < arrived;
-                    recent.on_renewal(serde_json::from_slice(&answer).ok(), has_newcomers);
+                    let (last, now) = (serde_json::from_slice(&answer).ok(), Instant::now());
+                    let until = overtaken.map_or(now + KEPT_FOR, |it| it.until);
+                    let may_wait = (1..arrived).contains(&admitted) && now < until;
+                    overtaken = (last.filter(|&last| may_wait && recent.lacks(last)))
+                        .map(|last| OvertakenBatch { last, arrived, until });
+                    if overtaken.is_none() {
+                        recent.on_renewal(last, admitted < arrived);
+                        admitted = arrived;
+                    }
                     feed.show(Ok(recent.to_json()));
                     feed.prove_until(asked_at + LISTENING_LASTS);
-                    feed.newcomers.admit(arrived);
+                    feed.newcomers.admit(admitted);
                 }
-                renewal.set(renew_after(arrived, RENEW_AFTER));
+                let left = overtaken.and_then(|it| it.until.checked_duration_since(Instant::now()));
+                renewal.set(renew_after(arrived, left.unwrap_or(RENEW_AFTER)));
             }
         }
     }
+}
+
+/// A renewal's answer has passed it. Newcomers wait for it, since it must be dropped once they start,
+/// and the older listeners would then miss it.
+#[derive(Clone, Copy)]
+struct OvertakenBatch {
+    last: LastBatch,
+    /// How many had come when that answer was asked for.
+    arrived: u64,
+    until: Instant,
 }
 
 struct RecentEvents {
@@ -150,10 +174,14 @@ impl RecentEvents {
     /// that the owner's answer has overtaken are dropped.
     fn on_renewal(&mut self, last: Option<LastBatch>, has_newcomers: bool) {
         self.only_from = last.filter(|_| has_newcomers).map(|it| it.leader.0);
-        if let Some(LastBatch { leader: (shard, term), number }) = last {
+        if let Some(LastBatch { leader: (shard, term), number, .. }) = last {
             let known = self.last_batches.entry(shard).or_default();
             *known = (term, if has_newcomers { number } else { 0 }).max(*known);
         }
+    }
+
+    fn lacks(&self, LastBatch { leader: (shard, term), yours, .. }: LastBatch) -> bool {
+        yours > 0 && self.last_batches.get(&shard) < Some(&(term, yours))
     }
 
     /// Returns false for a batch that is a repeat, or has been overtaken.
@@ -197,13 +225,14 @@ mod tests {
     use crate::client::threads::ClientThreads;
     use crate::watch::{News, Watcher, Watches};
 
-    /// It has loaded this deploy, and every renewal through it succeeds.
+    /// It has loaded this deploy, and every renewal through it has this result.
     #[derive(Clone, Default)]
-    struct NodeAt(Arc<Mutex<DeployNumber>>);
+    struct NodeAt(Arc<Mutex<DeployNumber>>, Arc<Mutex<Bytes>>);
 
     impl Gateway for NodeAt {
         async fn request(&self, _: Request) -> Response {
-            let answer = Ok(Answer { result: Ok(Bytes::new()), version: Default::default() });
+            let answer =
+                Ok(Answer { result: Ok(self.1.lock().clone()), version: Default::default() });
             Response {
                 answer,
                 failed_after_changes: false,
@@ -237,18 +266,53 @@ mod tests {
         serde_json::from_slice(&recent.to_json()).unwrap()
     }
 
+    fn gateway() -> (Arc<Watches>, NodeAt) {
+        let watches = Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap()));
+        watches.pulse.pass_on(clock::instant() + Duration::from_hours(1));
+        (Arc::new(watches), NodeAt::default())
+    }
+
+    async fn new_listener(watches: &Arc<Watches>, node: &NodeAt) -> Watcher {
+        let call = Call { method: String::new(), args: "{}".into() };
+        let topic = Watch { object: batch(0, 0, "").object, call, caller: Caller::Itself };
+        let mut listener = Watcher::listening(watches, node, 0, topic, DeployNumber::NONE);
+        listener.first().await;
+        listener
+    }
+
+    fn last(shard: u32, number: u64) -> Option<LastBatch> {
+        Some(LastBatch { leader: (ShardId(shard), Term(1)), number, yours: number })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_that_a_newcomers_renewal_overtakes_reaches_only_the_older_listeners() {
+        let (watches, node) = gateway();
+        let mut older = new_listener(&watches, &node).await;
+        *node.1.lock() = serde_json::to_vec(&last(0, 1)).unwrap().into();
+        let (mut newcomer, ()) = tokio::join!(new_listener(&watches, &node), async {
+            sleep(RENEW_AFTER / 2).await;
+            watches.topics.deliver(batch(0, 1, "7"));
+        });
+        sleep(Duration::from_secs(1)).await;
+        let Some(News::Update(update)) = older.catch_up() else { panic!("the batch was lost") };
+        assert!(update.result().is_ok_and(|json| json.ends_with(b"[7]}")));
+        assert!(!matches!(newcomer.catch_up(), Some(News::Update(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_starts_though_the_last_batch_never_comes() {
+        let (watches, node) = gateway();
+        let _older = new_listener(&watches, &node).await;
+        *node.1.lock() = serde_json::to_vec(&last(0, 1)).unwrap().into();
+        assert!(tokio::time::timeout(2 * RENEW_AFTER, new_listener(&watches, &node)).await.is_ok());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_batch_waits_for_the_deploy_that_made_it() {
-        let watches = Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap()));
-        let (watches, node) = (Arc::new(watches), NodeAt::default());
-        watches.pulse.pass_on(clock::instant() + Duration::from_hours(1));
-        let early = Broadcast { deploy: DeployNumber(1), ..batch(0, 1, "7") };
-        let call = Call { method: String::new(), args: "{}".into() };
-        let topic = Watch { object: early.object.clone(), call, caller: Caller::Itself };
-        let mut listener = Watcher::listening(&watches, &node, 0, topic, DeployNumber::NONE);
-        listener.first().await;
+        let (watches, node) = gateway();
+        let mut listener = new_listener(&watches, &node).await;
 
-        watches.topics.deliver(early);
+        watches.topics.deliver(Broadcast { deploy: DeployNumber(1), ..batch(0, 1, "7") });
         sleep(Duration::from_secs(1)).await;
         assert!(listener.next().now_or_never().is_none());
         *node.0.lock() = DeployNumber(1);
@@ -269,7 +333,6 @@ mod tests {
     #[test]
     fn a_new_listener_gets_no_late_batch_that_was_sent_before_it_came() {
         let (mut recent, now) = (RecentEvents::default(), Instant::now());
-        let last = |shard, number| Some(LastBatch { leader: (ShardId(shard), Term(1)), number });
         recent.on_renewal(last(0, 4), false);
         assert!(recent.add(now, batch(0, 4, "4")));
         recent.on_renewal(last(1, 8), true);

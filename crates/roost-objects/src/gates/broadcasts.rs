@@ -39,14 +39,20 @@ pub struct Broadcasts {
 }
 
 struct Topic {
-    /// Until when each listens.
-    nodes: BTreeMap<NodeId, Instant>,
+    nodes: BTreeMap<NodeId, ListeningNode>,
     events: VecDeque<WaitingEvent>,
     bytes: usize,
     next_batch_at: Instant,
     /// Its object has left. The listeners hear that after the last of its events.
     owes_farewell: bool,
     calls: TransientCalls,
+}
+
+#[derive(Default)]
+struct ListeningNode {
+    until: Instant,
+    /// The number of the last that it was sent.
+    last_batch: u64,
 }
 
 struct WaitingEvent {
@@ -59,11 +65,12 @@ struct WaitingEvent {
 impl Broadcasts {
     pub fn listen(&mut self, now: Instant, name: TopicName, node: NodeId) {
         let topic = self.topics.entry(name).or_insert_with(|| Topic::new(now));
-        topic.nodes.insert(node, now + LISTENING_LASTS);
+        topic.nodes.entry(node).or_default().until = now + LISTENING_LASTS;
     }
 
-    pub fn last_batch(&self, leader: (ShardId, Term)) -> LastBatch {
-        LastBatch { leader, number: self.batches }
+    pub fn last_batch(&self, leader: (ShardId, Term), name: &TopicName, node: NodeId) -> LastBatch {
+        let listening = self.topics.get(name).and_then(|topic| topic.nodes.get(&node));
+        LastBatch { leader, number: self.batches, yours: listening.map_or(0, |it| it.last_batch) }
     }
 
     /// Those events of a transient call that no other try of it can have broadcast.
@@ -103,7 +110,7 @@ impl Broadcasts {
         *wake_at = None;
         if now >= *swept + LISTENING_LASTS {
             *swept = now;
-            topics.retain(|_, topic| topic.nodes.values().any(|&until| now < until));
+            topics.retain(|_, topic| topic.nodes.values().any(|node| now < node.until));
         }
         busy.retain(|name| {
             let Some(topic) = topics.get_mut(name).filter(|it| !it.events.is_empty()) else {
@@ -173,8 +180,11 @@ impl Topic {
     }
 
     fn send(&mut self, out: &mut OwnerOutputs, now: Instant, batch: &Broadcast) {
-        self.nodes.retain(|_, until| now < *until);
-        self.nodes.keys().for_each(|&node| out.broadcast(node, batch.clone()));
+        self.nodes.retain(|_, node| now < node.until);
+        for (&id, node) in &mut self.nodes {
+            node.last_batch = batch.number;
+            out.broadcast(id, batch.clone());
+        }
         let bytes: usize = batch.events.iter().map(|json| json.len() + OVERHEAD_BYTES).sum();
         self.bytes -= bytes;
         let pause = (PAUSE_PER_NODE + PAUSE_PER_BYTE * bytes as u32) * self.nodes.len() as u32;

@@ -181,5 +181,5 @@ fn a_node_that_renews_its_listening_is_told_the_last_batch_that_was_sent() {
     let topic = Operation::Read(Call { method: "typing".into(), args: "{}".into() });
     let json = answer(&mut sim, listener, Request::new(chat(), topic, renewer())).result.unwrap();
     let (last, sent) = (serde_json::from_slice::<LastBatch>(&json).unwrap(), &sim.broadcasts[0].1);
-    assert_eq!((last.leader, last.number), (sent.leader, sent.number));
+    assert_eq!((last.leader, last.number, last.yours), (sent.leader, sent.number, sent.number));
 }

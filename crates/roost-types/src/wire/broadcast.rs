@@ -41,5 +41,8 @@ pub fn is_renewer(caller: &Caller) -> bool {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LastBatch {
     pub leader: (ShardId, Term),
+    /// Of any topic.
     pub number: u64,
+    /// The last of this topic that went to the node which asks, or zero.
+    pub yours: u64,
 }
