@@ -8,4 +8,8 @@
 
 **Fix.** A receiver that has just been found prolongs no rest. The tester's script then gave 30 rings, in one run.
 
-**What is left.** Each new receiver still costs such a timer a rest of a second. Only that script shows the bug: it has no test here yet.
+Each new receiver still cost such a timer a rest of a second, though it had answered within milliseconds. So a rest for mail is now first reviewed after 16 ms, and that pause doubles up to a second.
+
+**Cost.** Six more reviews at the start of a rest for a lost receiver.
+
+**Tests.** `a_timer_that_writes_to_a_new_object_each_time_goes_on_beside_mail_for_a_lost_metro` had 8 rings in 3 s before, and about 150 after. The first fix has only a unit test, `mail_for_a_receiver_that_has_just_been_found_keeps_no_timer_resting`. Five stories with a busy, distant receiver all passed without it, and we did not find out why.

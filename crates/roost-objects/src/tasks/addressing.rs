@@ -519,3 +519,19 @@ fn shards_to_search(map: &ClusterMap, here: SiteId, to: &ObjectKey, step: usize)
     let sites = sites.skip(step * SITES_PER_ROUND).take(SITES_PER_ROUND);
     sites.filter_map(|site| map.home_shard(site, to)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mail_for_a_receiver_that_has_just_been_found_keeps_no_timer_resting() {
+        let (now, hall) = (Instant::default(), [ObjectKey::new("t", "hall", "h").unwrap()]);
+        let mut addressing = Addressing { bytes: MAX_BYTES, ..Addressing::new(Term(1), now) };
+        addressing.receivers.insert(hall[0].clone(), WaitingMail::default());
+        assert!(addressing.is_crowded_by(&hall, now));
+        addressing.note_found(&hall[0], now);
+        assert!(!addressing.is_crowded_by(&hall, now));
+        assert!(addressing.is_crowded_by(&hall, now + FOUND_FOR));
+    }
+}

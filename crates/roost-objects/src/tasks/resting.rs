@@ -4,7 +4,7 @@
 //! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
 //! timer, and no caller waits for the backlog. A new leader finds the object by its alarm, so no rest is stored.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_sdk::runtime::Changes;
@@ -17,14 +17,16 @@ use crate::object::Object;
 use crate::rows::{Lineage, TaskId};
 
 const REVIEWED_EVERY: Duration = Duration::from_secs(1);
+/// Receivers that are merely new answer within a round trip. The pause doubles from this.
+const MAIL_REVIEWED_AFTER: Duration = Duration::from_millis(16);
 
-/// Sorted by `review_at`.
+/// By the time of their next review.
 #[derive(Default)]
-pub struct TimerRests(VecDeque<TimerRest>);
+pub struct TimerRests(BTreeMap<(Instant, ObjectKey), TimerRest>);
 
 struct TimerRest {
-    object: ObjectKey,
-    review_at: Instant,
+    /// Since the last review.
+    pause: Duration,
     cause: RestCause,
 }
 
@@ -39,7 +41,11 @@ enum RestCause {
 
 impl TimerRests {
     pub fn wake_at(&self) -> Option<Instant> {
-        self.0.front().map(|rest| rest.review_at)
+        self.0.keys().next().map(|&(review_at, _)| review_at)
+    }
+
+    fn add(&mut self, object: ObjectKey, cause: RestCause, now: Instant, pause: Duration) {
+        self.0.insert((now + pause, object), TimerRest { pause, cause });
     }
 }
 
@@ -50,9 +56,9 @@ impl Tasks<'_, '_> {
             && let Some(cause) = self.cause_to_rest(object, changes)
         {
             object.is_resting = true;
-            let (object, review_at) =
-                (object.key.clone(), self.txn.cx.now.instant + REVIEWED_EVERY);
-            self.state.rests.0.push_back(TimerRest { object, review_at, cause });
+            let is_for_mail = matches!(cause, RestCause::Mail(_));
+            let pause = if is_for_mail { MAIL_REVIEWED_AFTER } else { REVIEWED_EVERY };
+            self.state.rests.add(object.key.clone(), cause, self.txn.cx.now.instant, pause);
         }
     }
 
@@ -91,17 +97,18 @@ impl Tasks<'_, '_> {
     pub fn next_rested(&mut self) -> Option<ObjectKey> {
         let now = self.txn.cx.now.instant;
         loop {
-            let rest = self.state.rests.0.pop_front_if(|rest| rest.review_at <= now)?;
+            let due = self.state.rests.0.first_entry().filter(|it| it.key().0 <= now)?;
+            let ((_, object), rest) = due.remove_entry();
             let goes_on = match &rest.cause {
                 RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
                 RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers, now),
                 RestCause::Effects => self.places.lock().is_backlog_overgrown(),
-                RestCause::Disks => self.is_out_of_room(&rest.object),
+                RestCause::Disks => self.is_out_of_room(&object),
             };
             if !goes_on {
-                return Some(rest.object);
+                return Some(object);
             }
-            self.state.rests.0.push_back(TimerRest { review_at: now + REVIEWED_EVERY, ..rest });
+            self.state.rests.add(object, rest.cause, now, REVIEWED_EVERY.min(2 * rest.pause));
         }
     }
 }

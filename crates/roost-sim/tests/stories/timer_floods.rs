@@ -95,6 +95,14 @@ impl Mailing {
         }
     }
 
+    /// Writes to one more object nearby at each ring.
+    pub fn drip(&mut self, turn: &mut Turn<Self>) {
+        let sent = self.sent.get() + 1;
+        turn.send(&format!("{sent}@nyc2"), Self::CALL.receive());
+        self.sent.set(&sent);
+        turn.set_timer("drip", turn.now() + ms(10), Self::CALL.drip());
+    }
+
     pub fn receive(&mut self) {}
 
     pub fn sent(&self) -> u64 {
@@ -121,6 +129,18 @@ fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
     sim.mend_links();
     sim.run_for(secs(10));
     assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 110_000);
+}
+
+#[test]
+fn a_timer_that_writes_to_a_new_object_each_time_goes_on_beside_mail_for_a_lost_metro() {
+    let (mut sim, node, mailing) = mailing_to_a_lost_metro();
+    let shard = |object: &ObjectKey| sim.map().home_shard(sim.site("nyc1"), object);
+    let mut all = (0..).map(|nth| object_key("mailing", &format!("{nth}@nyc1")));
+    let neighbour = all.find(|it| shard(it) == shard(&mailing)).unwrap();
+    write(&mut sim, node, &neighbour, "drip", json!({}));
+    sim.run_for(secs(3));
+    let rings = read(&mut sim, node, &neighbour, "sent", json!({}));
+    assert!(rings.as_u64() > Some(50), "it rang {rings} times");
 }
 
 #[test]
