@@ -365,17 +365,23 @@ fn a_proof_that_overlooks_a_commit() {
     });
 }
 
-/// Some seed must fail with the bug, and pass without it. Which check it fails is not fixed, since any
-/// change of the core gives each seed another story.
+/// Some seed must fail with the bug, for a reason that fits it, and pass without it. Any change of the
+/// core gives each seed another story, so seeds that fail for other reasons are passed over.
 #[track_caller]
-fn assert_found_unaided(bug: Bug, seeds: u64, story: fn(Seed) -> Tally) {
+fn assert_found_unaided(
+    bug: Bug,
+    seeds: u64,
+    story: fn(Seed) -> Tally,
+    fits: impl Fn(&str) -> bool,
+) {
     let planted = |seed| {
         bug.plant();
         story(seed)
     };
-    let Some((Seed(seed), _)) = run_seeds(0..seeds, 1, 1, planted).failures.pop() else {
-        panic!("{bug:?} was missed");
+    let shows_it = |&seed: &u64| {
+        run_seeds(seed..seed + 1, 1, 1, planted).failures.iter().any(|(_, why)| fits(why))
     };
+    let Some(seed) = (0..seeds).find(shows_it) else { panic!("{bug:?} was missed") };
     assert_eq!(run_seeds(seed..seed + 1, 1, 1, story).failures, [], "even without {bug:?}");
 }
 
@@ -384,13 +390,18 @@ fn random_stories_find_bugs_unaided() {
     for bug in
         [Bug::UncheckedLease, Bug::ShortenedPromise, Bug::ForgottenAttempts, Bug::ForgottenKeys]
     {
-        assert_found_unaided(bug, 300, run_seed);
+        assert_found_unaided(bug, 300, run_seed, |_| true);
     }
 }
 
 #[test]
 fn restores_find_bugs_unaided() {
-    for bug in [Bug::UnheededEpoch, Bug::ForgottenMailInTransit, Bug::ForgottenLineage] {
-        assert_found_unaided(bug, 30, run_restore);
+    for (bug, complaints) in [
+        (Bug::UnheededEpoch, &["in the cut", "stuck", "its seat", "its cart", "refunded"][..]),
+        (Bug::ForgottenMailInTransit, &["stuck", "its cart"]),
+        (Bug::ForgottenLineage, &["charged twice"]),
+    ] {
+        let fits = |why: &str| complaints.iter().any(|complaint| why.contains(complaint));
+        assert_found_unaided(bug, 30, run_restore, fits);
     }
 }
