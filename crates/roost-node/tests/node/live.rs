@@ -330,3 +330,22 @@ async fn a_visitor_whose_client_has_frozen_leaves_and_an_idle_one_stays() {
     timeout(Duration::from_secs(120), first_leaves).await.expect("no frozen visitor has left");
     until_present(&observer, &["Http1", "Http2", "WebSocket"]).await;
 }
+
+// A visitor who froze later, and could be seen to, shows that the time for noticing has passed.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_frozen_visitor_leaves_though_its_stream_offered_no_renewals() {
+    let cluster = Cluster::start().await;
+    let plain = cluster.client(1).with("accept", "text/event-stream");
+    let unread = plain.open("GET", "/v1/objects/room/r@a/join?user=curl", "".into()).await;
+    assert_eq!(unread.status(), 200);
+    let _frozen = attend_and_freeze(&cluster, Protocol::Http1).await;
+    let observer = through(&cluster, &[4], Protocol::Auto);
+    let room = observer.object("room", "r@a");
+    let mut log = room.follow::<String>("log", &(), 0).unwrap();
+    let later_leaves = async { while !log.next().await.unwrap().value.starts_with("-frozen") {} };
+    timeout(Duration::from_secs(120), later_leaves).await.expect("no frozen visitor has left");
+    let page = room.read::<ListPage<String>>("log", &json!({"from": 0})).await.unwrap().result;
+    let last = page.entries.iter().rfind(|entry| entry.value.ends_with("curl")).unwrap();
+    assert!(last.value == "-curl", "KNOWN BUG: its stream carries nothing back, so it stays");
+}

@@ -77,3 +77,22 @@ fn an_entry_from_before_the_upgrade_was_finished_keeps_the_mark_that_the_last_re
     wall.is_upgrading = false;
     assert_eq!(wall.like_at(1)[0], released);
 }
+
+// 0.3.0 serves the same list meanwhile, and would give other marks for the same entries.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_equal_entry_of_a_new_list_has_another_mark_before_the_upgrade_is_finished() {
+    let new_wall = || StoredWall { is_upgrading: true, ..StoredWall::default() };
+    let (deleted, new) = (new_wall().like_at(0), new_wall().like_at(2));
+    assert!(deleted != new, "KNOWN BUG: the mark is a hash of the value alone");
+}
+
+// Such a recovery leaves the rows and the version from before the lost write.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_entry_has_another_mark_than_an_equal_one_that_a_recovery_lost() {
+    let mut wall = StoredWall::default();
+    wall.like_at(0);
+    let (lost, new) = (wall.clone().like_at(1), wall.like_at(1));
+    assert!(lost[1] != new[1], "KNOWN BUG: a recovery starts no branch");
+}
