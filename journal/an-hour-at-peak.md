@@ -1,7 +1,7 @@
 # An hour at peak
 
 **Problem.** One metro at peak collapsed when it lost some of its processor time, and stayed collapsed when that came back.
-**Decision.** Busy nodes ration their moves, and a slow checkpoint is no fault. With both, the hour [held](#the-hour), on a machine too noisy to say anything of latency.
+**Decision.** Busy nodes ration their moves, and a slow checkpoint is no fault. With both, the hour [held](#the-hour-on-cores-of-its-own).
 
 ## The first run
 
@@ -83,6 +83,21 @@ The rate was back within 30 s, and the retries of refused calls had passed after
 Clients gave up on 0.5% of the requests, and the generator fell too far behind to send 1.2%. Whenever the machine was quiet, as in minutes 25 and 47, nothing was refused and writes took 7 to 9 ms on average.
 Those spells were more trials than we had planned, and service returned after each.
 
+## The hour on cores of its own
+
+One run of a release build of `17ecdf94`, with 16 code units, under the same load and with the backup's store on the nodes' disk. The nodes and the generator had twelve cores to themselves. Compilers and tests kept the other twenty full. The spinning took the 90 s after minute 30.
+
+| Counts are for 30 s | Served a second | 429s | 503s | Moves |
+|---|---|---|---|---|
+| While spinning | 18,900 to 35,500 | 400,000 to 750,000 | 0 | 9 to 13 |
+| The first 30 s after | 44,900 | 80,000 | 0 | 17 |
+| The next 30 s | 40,900 | 49,000 | 0 | 13 |
+| The other 115 samples | 40,500 or more | None in 96, and 6,400 at most | 0 | Mostly under 60 |
+
+Those 115 samples had 30,000 429s in all, or one for 4,700 requests. The rate leaves out the shop's own refusals, such as of a seat that is taken.
+Over the whole hour clients gave up on 43,059 requests, and the generator, which had one thread, fell too far behind to send 0.7%. There were 30 elections. Its 151,597,463 requests were checked, and no answer was wrong.
+Near writes had a p50 of 7.9 ms and a p90 of 25 ms, with the nodes at three quarters of their two cores.
+
 ## Leads that we left
 
 - **`suspects_before` and `take_due`.** In a profile taken during the spinning, `take_due` had 0.06% of the samples, and no function of the store had over about 2%. We take their share in the first run for a result of the collapse.
@@ -93,4 +108,4 @@ Those spells were more trials than we had planned, and service returned after ea
 - We did not run the fixes apart, so we do not know what each gains by itself.
 - Shards changed hands about 200 times in the hour, nearly all in overload.
 - Quiet minutes had up to 99 moves in 15 s, where the tester saw about 8 on a cluster that had never been overloaded. We did not find out which objects those are. The ration bounds their cost.
-- The hour has yet to be run on a quiet machine.
+- The hour has yet to be run with the machine's disk and memory to itself.
