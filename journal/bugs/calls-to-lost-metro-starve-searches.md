@@ -15,6 +15,6 @@ Rechecking last what was found to be lost: at 2,000 different ids a second, near
 **Cost,** by calculation. A gateway sends about three small messages a second for each dead shard that is being called, where it sent under one, and up to three for each call to another lost object.
 
 **Also read, and left alone.** Retry budgets, windows and the polls of watches are for each shard, and throttles for each object. Inquiries skip lost shards. The 50,000 calls that a node holds are more than can wait for leaders.
-Probes of silent peers take turns, so fifteen dead nodes slow the search for a detour to a live one. A node whose network is full still rechecks nothing.
+Probes of silent peers, and rechecks on a full network, [were fixed later](dead-peers-slow-a-detour.md).
 
 **Tests.** `stories/lost_metros.rs`. Its story of a failover elsewhere also passes with the old budget for searches, so only the tester's script showed that. The share of `MAX_HELD` has none.

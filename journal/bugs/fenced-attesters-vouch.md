@@ -43,3 +43,8 @@ Another model weighed those two, on paper.
 - A node outside the shard helps only if the four can reach it and it knows of the fence. In the bug they reach no such node. So the rule could only make them wait, as it would every cut-off metro with a dead site, and a cluster of five has nobody to ask.
 - An audit does not help: in a cluster of five, every shard has the same four old members, and they agree.
 - Deleting clean stops ends this run, and leaves the next. With a third folder restored, all five members answer and recover, just as after a power cut. It would raise the bad disks that are needed from four to five, and cost an operator whenever two nodes restart beside a dead site.
+
+## A second model's verdict
+
+On the clean restart beside two dead members: **it holds after a reboot, if the three reach nobody else.** The table drops a token in memory because a reboot loses it. But losing it is safe, and most clean restarts are of the process alone.
+So [such a mark](k30-two-crashes-beside-a-dead-site.md#a-second-models-verdict) would end most of these waits. This is by reasoning, and it was not built.

@@ -11,8 +11,16 @@ And a node takes half a checkpoint's worth of copies even into its last room: 64
 
 The next tester found that the shard then chose the full node again, as the nearest, and kept it as a learner that failed `/healthz`. A shard with five good voters now passes over it too.
 
-**What is left.** A report does not say how short a node is. If every spare is short, the shard waits for the nearest, though another may have room for its copy: `known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_short`.
-
 **Cost.** Until `finish-upgrade` no node reports its room, so a larger copy to such a spare still waits, where it used to end the spare.
 
 **Test.** `a_dead_member_is_replaced_though_the_nearest_spare_has_no_room`.
+
+## When every spare is short
+
+The shard waited for the nearest, though another had room for its copy, since a report did not say how short a node is.
+A learner whose copy has used up its room now says that it is out of room, which 0.3.0 can read too, and the leader turns to any spare that has not. Taking spares in turn was dropped unbuilt: it would end copies that advance.
+`roost status` names such a spare, and one that is passed over for its time.
+
+**Cost.** The leader forgets after five minutes, so a copy to a nearly full spare that takes longer is interrupted.
+
+**Tests.** The last two stories of `full_disks.rs`, and `a_shard_names_the_spares_that_it_passes_over_for_their_time`.

@@ -13,3 +13,8 @@ booted with the time at which it stopped. The stamp looks fresh, and the write a
 
 **Cost.** Availability. After a power cut, the nodes of a metro that lacks a member refuse those writes, even to healthy objects elsewhere, until it returns or is declared lost. Before `finish-upgrade` that is every
 write of both clients, which must use a gateway elsewhere. So it is at a node that is in no shard yet. It now [asks another metro](restarted-gateway-refuses-writes.md#a-guess-that-others-bear-out).
+
+## A second model's verdict
+
+**It holds.** I tried judging by the four members that are back, if their clocks and logs agree. But machines that lost power together can all boot with the time at which they stopped, while another metro ran on and forgot the key.
+With no other metro that cannot happen, but in five sites no shard then serves the write anyway.

@@ -16,3 +16,10 @@ The four that run have the same memory and the same disks in both, so they must 
 A [clean stop](../clean-stops.md) escapes this because A and B witness it. A crash has no witness. Only a fact from outside can tell the histories apart: an operator's `declare-lost`, or a counter in hardware that cannot be rolled back. So the test records a cost of the promise about bad disks, and a change that makes it hold is more likely a loss of safety than a fix.
 
 **Test.** `known_bug_two_crashes_beside_a_dead_site_need_no_operator`, in the simulator's stories.
+
+## A second model's verdict
+
+**It holds if the two machines rebooted, and not otherwise.** Both points are by reasoning, and nothing was built.
+
+- A process that crashes leaves its machine's memory. A mark there of the last sync, outside the folder, would show that the disk has not gone back, and a lost mark only means today's wait. It would also have to keep the last vote, and be raised before each acknowledgement.
+- If A led, and C is back before its promise to A has ended, no other leader can have been elected, so history 2 is ruled out. But that rests acknowledged writes on clocks, which a hidden pause defeats. It is no safe fix.

@@ -55,3 +55,8 @@ Every real power cut of a whole cluster would leave the time late until `roost a
 ## Waiting
 
 Three fast clocks beside two right ones now [make the nodes wait](../waiting-for-the-time.md). Four or five are still followed: `known_bug_clocks_that_all_jump_forward_in_a_power_cut_free_no_seat`.
+
+## A second model's verdict
+
+On the wait beside two wrong clocks after every machine has rebooted: **it holds.** Three clocks that jumped an hour beside two right ones read just as three right ones do, after an hour's outage, beside two that stood still. The logs are the same too.
+I tried serving by the earlier time, which frees no seat early. But it shows lapsed holds, and new holds lose the hour when it is made up. Only calls that never read the time could be served.

@@ -34,7 +34,7 @@ And the spare went by its own time if it came to lead.
 **Tests.** `a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time` was the known bug's. Others in `foreign_times.rs` cover the other direction, a sibling, a farther spare and a time that is put right. The rule for logs has no test of its own.
 Two stories that had a foreign spare join now assert that it does not. The guard for newcomers that they covered has a unit test, `a_voter_that_joins_with_a_time_far_ahead_takes_nobody_along`.
 
-**Cost.** A shard whose only spares have another time stays a member short until `accept-time`, and `roost remove` has no spare to turn to meanwhile. `roost status` does not name that cause. Each message also costs one insert in a map. Not measured.
+**Cost.** A shard whose only spares have another time stays a member short until `accept-time`, and `roost remove` has no spare to turn to meanwhile. Each message also costs one insert in a map. Not measured.
 
 ## What is left
 

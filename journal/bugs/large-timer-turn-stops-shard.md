@@ -21,3 +21,8 @@ No other object was out for 5 s. We did not trace the remaining step-downs, whic
 **Cost,** not measured. A large frame is copied twice more at its sender and once at its receiver, and leaves at 256 KiB in each of the driver's rounds, as it was already read.
 
 **Tests.** `a_heartbeat_passes_large_frames_that_are_under_way` and the test after it cover the real queues. `stories/narrow_links.rs` shows that the core keeps its leases once heartbeats pass, for which `Sim::narrow_links` had to change its model too. Only the tester's script covers the socket's option.
+
+**Before `finish-upgrade`** an entry still crosses whole, since 0.3.0 can read no parts: `known_bug_nor_does_it_before_finish_upgrade`.
+
+**Large replies.** In the simulator, 7.4 MB of rows and reply cost no election at 20, 50 or 200 Mbit/s. They do if heartbeats also wait 300 ms in buffers beyond the node, as `known_bug_nor_does_one_that_fills_the_networks_buffers` shows.
+That the tester's proxy held so much is a guess, since its script was not kept. Left to try is to ask for long promises just before a large frame leaves.

@@ -16,7 +16,10 @@ Found by a model tester of purchases, on real processes.
 
 **What failed.** The first version left the new leader its 1 s, and still did not recover at 1,200 ms. A limit that grows without end was dropped unbuilt: on a full network it would start terms that cannot serve.
 
-**Left.** At 2.5 s a recovery elects and commits, but its leader does not serve. By reading, it waits to hear that member's time, and the clock takes no reading whose round trip is over 1.5 s. A quorum that needs a link of 800 ms or more holds no lease, whose length safety rests on.
+**Round trips of seconds.** At 2.5 s a recovery elected and committed, but nobody served: a start waits for every member's clock, and took no reading that was over 1.5 s on its way.
+It now takes one of up to 4 s from a member that is starting too, if three quick wall clocks agree, its own among them. Raising the limit for all was dropped unbuilt, since the slow node would start with a time that is seconds late. That node still waits for its links. Nothing changes for a node that keeps the time.
+
+**Left.** A quorum that needs a link of 800 ms or more holds no lease, whose length safety rests on.
 A failover that needs a detour took up to 3.5 s at 220 ms, 4.9 s at 300 ms and 5.1 to 5.5 s at 440 ms, of which 1.5 s is the [wait before a long detour](cut-link-no-failover.md). Three syncs of 1.4 s and a promise are over 5 s whatever the election does.
 
 **Tests.** `stories/slow_sites.rs`. `known_bugs/slow_links.rs` has what is left.

@@ -19,3 +19,8 @@
 
 **Tests.** `a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down` and `a_nodes_removal_that_cannot_be_recorded_says_that_its_certificate_stays_good`.
 `known_bug_a_lost_metros_shard_does_not_hold_up_the_fence_of_a_dead_node_elsewhere` shows the last point.
+
+## A second model's verdict
+
+**It holds for the fence, and not for the certificate.** No node in reach can know whether a stopped shard took the dead node as a member.
+But the third option's objection fails: an operator who gets the disk back could give that node a new certificate. Nodes would have to refuse one key where they now refuse a name, which needs a new record in the configuration. This is by reasoning, and it was not built.

@@ -33,3 +33,7 @@ A model tester of the fix showed that this also stops `declare-lost --force` whe
 admins would let a removed admin key fence nodes. Take two nodes that restart alone, once with current disks and once with disks from before the key was removed. They see the same in both runs, so they
 must refuse in both.
 `known_bug_two_nodes_that_restart_alone_take_a_forced_fence` shows it.
+
+## A second model's verdict
+
+On the forced fence: **it holds.** I tried letting the authority's key stand in for a token, but an old disk can trust a replaced authority just as well. And two nodes could recover no shard with the fence.

@@ -46,3 +46,8 @@ The new build served from their folders after 4 s, with the same counts, and no 
 **Cost.** A lookup in a table with a row of over 16 KiB copies its key and takes a lock. We did not time it.
 
 **Tests.** `disk/store/tests/reads.rs`, `merges_that_fall_behind_are_finished_and_not_overtaken_again_and_again`, `nodes_whose_checkpoints_all_take_minutes_go_on_serving` and `the_one_node_whose_checkpoint_crawls_gives_up_the_lead_and_stands_aside_once_it_is_outrun`.
+
+## Three slow members
+
+A second model showed it: `known_bug_a_shard_serves_though_the_checkpoints_of_three_followers_crawl`. Every commit needs one of the three to hold more in memory, so writes must wait for a checkpoint or end those nodes.
+Leaders could hold writes before the three fall silent. But a leader that has no room starts no read either, so that would gain little until reads may pass waiting writes. It was not built.

@@ -126,3 +126,8 @@ Waiting is the default and is safe in both. To refuse the order too would mean t
 
 `lost_writes.rs` among the stories, and the last three of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
 In the tester's script `roost recover` now refuses, and once the two absent nodes start, all 40 shards serve and the export is whole.
+
+## A second model's verdict
+
+On the wait after three restarts: **it holds after reboots.** I tried waiting only for the shards that the log names as partners, but an old log lacks just the partner that matters.
+Processes that restart on running machines could be told from old disks by [a mark in memory](k30-two-crashes-beside-a-dead-site.md#a-second-models-verdict). The wide shard in the table above would spare a metro that still reaches one. Neither was built.

@@ -11,7 +11,7 @@ Found by a model tester of the record, on real processes. 0.3.0 has it too.
 **That was not enough.** In the tester's script the mail then stopped at 102,400 messages, but the loop came all the same: 380 step-downs, and carts out for up to 12 s. That was one run of a development build, with a load average of 45 to 90 on 32 cores.
 
 **Fix.** No step passes over all the mail.
-- A new leader walks it, 512 rows every 5 ms (`tasks/inherited_mail.rs`). Until the walk ends, new mail looks for an unread row of its receiver. If there may be one, it is only written, and the walk finds it behind the others.
+- A new leader walks it, 512 rows every 5 ms (`rows/inherited.rs`). Until the walk ends, new mail looks for an unread row of its receiver. If there may be one, it is only written, and the walk finds it behind the others.
 - Reminders passed over every receiver twice a second. They now have an index by shard, and name about 256 every 8 ms (`tasks/reminders.rs`).
 - Three more were found by reading, and not measured: one step begins at most 512 rounds, the receivers are in a tree so that no step rehashes them, and another thread frees them when a term ends.
 
@@ -30,7 +30,8 @@ A second run with 500,000 also killed the sender's node, and then restarted ever
 **Cost.** By the pace, mail that a new leader finds behind 100,000 other messages waits a second, and behind 500,000 five. The limits on waiting mail count only what has been read, so requests can pass them for about a second.
 
 **Still open.** A handler of a message or a callback is not held back, and each call to a resting object rings its due timers, so those can still pass the limit.
-A new leader still reads its outbox, its attempts and its newborns in one step each.
+A second model looked for a brake, and built none. To skip a due timer would let a call see a lapsed hold. To refuse the call, or to [slow a relay's senders](relayed-floods-are-not-slowed.md), would stop a healthy hall for as long as a metro is down.
+The outbox, attempts and newborns [are now paged too](new-leader-reads-in-one-step.md).
 
 **Tests.** `stories/inherited_mail.rs` counts the rows that each step takes from the store. With the page's limit taken out, one step read 30,588. With the look for unread rows taken out, its second story found old mail undelivered.
 The reminders have a unit test. The bound has `timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro`, and the known bug's after it.

@@ -250,7 +250,17 @@ impl Owner<'_> {
                 format!("{kind}: {saving:.1?} less for each request, over {span:.1?}")
             }
         };
-        MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }
+        MoveReport { at, from: self.past_site_name(from), to: self.past_site_name(to), reason }
+    }
+
+    /// A move is stored by its shards, and a removed site's shards pass to another.
+    fn past_site_name(&self, shard: ShardId) -> String {
+        let (map, name) = (&self.txn.cx.map, self.shard_site_name(shard));
+        let first = map.has_shard(shard).then(|| map.node(map.shard(shard).founders[0]).site);
+        match first.filter(|&first| first != map.shard_site(shard)) {
+            Some(first) => format!("{name} (once {})", self.site_name(first)),
+            None => name,
+        }
     }
 
     fn site_name(&self, site: SiteId) -> String {

@@ -167,6 +167,7 @@ impl LeaderState {
         let resends = self.channels.wake_at().into_iter().chain(self.tasks.addressing.wake_at());
         writes
             .chain(resends)
+            .chain((!self.attempts.is_read()).then_some(now.instant))
             .chain(self.cuts.barrier.wake_at())
             .chain(self.broadcasts.wake_at())
             .chain(self.attempts.wake_at())
@@ -372,6 +373,7 @@ impl<'t> Owner<'t> {
 
     /// Does the work that is due, and opens the output gate as far as is safe.
     pub fn flush(&mut self) {
+        self.state.attempts.go_on_reading(&mut self.txn);
         self.state.cuts.review(&mut self.txn);
         self.review_barrier();
         self.admit_waiting_results();

@@ -12,6 +12,8 @@ use crate::replication::FollowerProgress;
 use crate::roster;
 use crate::timing::REPAIR_GRACE;
 
+const MAX_SPARES_NAMED: usize = 8;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// Why the node takes no part in any shard, if it does not.
@@ -168,8 +170,31 @@ impl ShardStatus {
             stand_ins: followers(&|it| !it.is_silent(now) && it.is_log_only()),
             advice: None,
         };
-        status.advice = status.advise(cx, replica);
+        let advice = status.advise(cx, replica);
+        status.advice = advice.map(|advice| advice + &status.remarks_on_spares(cx, peers));
         status
+    }
+
+    /// Why a leader that lacks a member cannot use the nodes that it has tried.
+    fn remarks_on_spares(&self, cx: &Context, peers: &Peers) -> String {
+        let is_leaving = |&node: &NodeId| !roster::is_active(&cx.map, node);
+        let needs_spare = !self.waits_for.is_empty() || self.members.iter().any(is_leaving);
+        if self.role != ShardRole::Leader || !needs_spare {
+            return String::new();
+        }
+        let voters = self.voters.concat();
+        let spares = |is_unfit: &dyn Fn(NodeId) -> bool| {
+            let all = cx.map.node_ids().filter(|it| !is_leaving(it) && !voters.contains(it));
+            let unfit = all.filter(|&it| is_unfit(it)).take(MAX_SPARES_NAMED);
+            let names = Vec::from_iter(unfit.map(|it| roster::name(&cx.map, it)));
+            (!names.is_empty()).then(|| names.join(" "))
+        };
+        let full = spares(&|it| peers.is_out_of_room(cx.now.instant, it))
+            .map(|names| format!(". A spare has no room for its copy: free some space on {names}"));
+        let foreign = spares(&|it| cx.clock.has_foreign_time(it)).map(|names| {
+            format!(". It takes no spare with another time, as on {names}: see `roost accept-time`")
+        });
+        full.into_iter().chain(foreign).collect()
     }
 
     fn advise(&self, cx: &Context, replica: &Replica) -> Option<String> {

@@ -211,6 +211,11 @@ impl Storage {
         self.0.log.read().takes_copies()
     }
 
+    /// False once copies have used up their part of the last room.
+    pub fn has_room_for_copies(&self) -> bool {
+        self.0.log.read().has_room_for_copies()
+    }
+
     /// When the checkpoint in flight began, or was last seen to make [`Headway`].
     pub fn checkpoint_advanced_at(&self) -> Option<Instant> {
         self.0.log.read().checkpoint_advanced_at()

@@ -137,7 +137,11 @@ impl NodeLog {
     pub fn takes_copies(&self) -> bool {
         // Writers may run several checkpoints ahead, but a copy can wait for the one in flight.
         let must_wait = self.checkpointing.is_some() && self.schedule.is_full();
-        !must_wait && self.copied_into_last_bytes < self.checkpoint_bytes / 2
+        !must_wait && self.has_room_for_copies()
+    }
+
+    pub fn has_room_for_copies(&self) -> bool {
+        self.copied_into_last_bytes < self.checkpoint_bytes / 2
     }
 
     fn is_behind(&self) -> bool {

@@ -396,7 +396,7 @@ impl Link {
         }
         if is_due(self.search_at(cx)) {
             self.awaits_search = true;
-            shared.searches.push(self.selector.table.peer);
+            shared.searches.push(self.selector.table.peer, self.last_acked.1);
         }
         None
     }

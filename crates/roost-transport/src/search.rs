@@ -16,25 +16,37 @@ const GAP: Duration = Duration::from_millis(50);
 const FULL_NETWORK_GAP: Duration = Duration::from_millis(250);
 /// So many probes may leave at once.
 const BURST: u32 = 12;
+/// A peer that has not answered for longer is most likely dead.
+const FAVOURED_FOR: Duration = Duration::from_secs(10);
 
-/// The links whose next search is due, in the order in which it fell due.
+/// The links whose next search is due, in the order in which it fell due. Every other turn goes to the
+/// peer that answered last, so that dead ones do not hold up the way round a new cut.
 #[derive(Default)]
 pub(super) struct SearchQueue {
-    waiting: VecDeque<NodeId>,
+    /// Each with the time of its last answer.
+    waiting: VecDeque<(NodeId, Instant)>,
+    favours_newest: bool,
     next_at: Instant,
 }
 
 impl SearchQueue {
-    pub fn push(&mut self, peer: NodeId) {
-        self.waiting.push_back(peer);
+    pub fn push(&mut self, peer: NodeId, answered_at: Instant) {
+        self.waiting.push_back((peer, answered_at));
     }
 
     pub fn contains(&self, peer: NodeId) -> bool {
-        self.waiting.contains(&peer)
+        self.waiting.iter().any(|it| it.0 == peer)
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<NodeId> {
-        self.waiting.pop_front_if(|_| self.next_at <= now)
+        if now < self.next_at {
+            return None;
+        }
+        let (newest, &(_, answered_at)) =
+            self.waiting.iter().enumerate().max_by_key(|(_, it)| it.1)?;
+        let is_favoured = self.favours_newest && now - answered_at < FAVOURED_FOR;
+        self.favours_newest = !is_favoured;
+        self.waiting.remove(if is_favoured { newest } else { 0 }).map(|(peer, _)| peer)
     }
 
     pub fn on_sent(&mut self, cx: &Context, probes: u32) {

@@ -34,7 +34,11 @@ struct World {
 impl World {
     /// `A` and `B` have met.
     fn new() -> Self {
-        let topology = Topology::parse(include_str!("../../../topologies/world-10.json"));
+        Self::of(include_str!("../../../topologies/world-10.json"))
+    }
+
+    fn of(topology: &str) -> Self {
+        let topology = Topology::parse(topology);
         let mut world = Self {
             map: Arc::new(ClusterMap::found(&topology.unwrap(), 1)),
             now: Instant::default(),
@@ -428,4 +432,42 @@ fn a_link_that_is_cut_just_after_both_ends_were_congested_is_gone_round() {
     world.set_delay(A, B, None);
     world.stream_on(&[(A, B), (B, A)], 2000);
     assert!(matches!(world.state(), LinkState::Detoured(_)), "{:?}", world.state());
+}
+
+/// `A` goes on calling so many dead peers, and then loses every way to `B` but through one neighbour.
+fn time_to_find_a_detour_beside(dead: u32, dead_for_s: u32) -> Duration {
+    let mut world = World::of(include_str!("../../../topologies/world-30.json"));
+    let cut_off =
+        |world: &mut World, it| (0..30).for_each(|n| world.set_delay(NodeId(n), it, None));
+    let dead = Vec::from_iter((30 - dead..30).map(NodeId));
+    let call_all = |world: &mut World| {
+        dead.iter().chain([&B]).for_each(|&peer| world.send(A, peer));
+        world.run_for(100 * MS);
+    };
+    (0..15).for_each(|_| call_all(&mut world));
+    dead.iter().for_each(|&it| cut_off(&mut world, it));
+    (0..10 * dead_for_s).for_each(|_| call_all(&mut world));
+    cut_off(&mut world, B);
+    while !world.nodes[0].1.is_silent(B) {
+        call_all(&mut world);
+    }
+    world.delays.retain(|&link, _| link != (NodeId(5), B) && link != (B, NodeId(5)));
+    let since = world.now;
+    while world.nodes[0].1.is_silent(B) && world.now - since < 30_000 * MS {
+        call_all(&mut world);
+    }
+    world.now - since
+}
+
+#[test]
+fn dead_peers_do_not_hold_up_the_search_for_a_detour() {
+    let [alone, beside] = [0, 18].map(|dead| time_to_find_a_detour_beside(dead, 5));
+    assert!(alone < 3000 * MS && beside < 3000 * MS, "{alone:?} and {beside:?}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_nor_do_peers_that_die_just_as_the_link_is_cut() {
+    let took = time_to_find_a_detour_beside(18, 0);
+    assert!(took < 3000 * MS, "KNOWN BUG: it takes turns with them, for {took:?}");
 }

@@ -132,7 +132,7 @@ async fn until_five_sites_would_stay(remote: &mut Remote, nodes: &[NodeId]) -> R
 }
 
 /// The map counts sites too, but must not ask which are lost, since fences come in no order.
-fn has_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> bool {
+pub fn has_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> bool {
     let sites_without = |leaving: &[NodeId]| {
         let stays = |node: &NodeId| config.admits(*node) && !leaving.contains(node);
         config.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()

@@ -28,6 +28,7 @@ use self::node_line::{NodeLine, State};
 pub use self::outage::Outage;
 use self::partitions::Partition;
 pub use self::survey::Survey;
+use crate::membership::remove::has_five_sites_without;
 use crate::output::{self, Table};
 use crate::remote::{KnownBlocks, Remote};
 
@@ -309,6 +310,9 @@ fn advice_on_founders(remote: &Remote, survey: &Survey) -> BTreeSet<String> {
         (map.is_joining(anchor) && !awaited.is_empty()).then(|| {
             let (name, names) = (remote.name(anchor), remote.names(&awaited));
             let or_remove = match check.objection(&awaited) {
+                _ if !has_five_sites_without(&remote.config, &awaited) => {
+                    ", or `roost add` a replacement for each".to_owned()
+                }
                 None => format!(", or `roost remove {names}`"),
                 Some(_) => String::new(),
             };

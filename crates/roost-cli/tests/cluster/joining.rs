@@ -63,7 +63,8 @@ async fn two_dead_nodes_of_five_are_replaced_and_removed() {
     add(&mut cluster, "nyc4").await;
     cluster.relist().await;
     cluster.start(&["nyc4-1"]);
-    until_status_says(&cluster, "nyc4-1 cannot join while it waits for nyc5-0").await;
+    let status = until_status_says(&cluster, "nyc4-1 cannot join while it waits for nyc5-0").await;
+    assert!(!status.contains("roost remove nyc5-0"), "that would leave four sites: {status}");
     add(&mut cluster, "nyc5").await;
     start_added_node(&mut cluster, "nyc5-1").await;
     cluster.until_healthy(&["nyc4-1"]).await;

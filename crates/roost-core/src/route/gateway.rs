@@ -423,8 +423,9 @@ impl Gateway {
         if is_owed {
             pending.rechecked_at = Some(cx.now.instant);
         }
-        // Shards that a full network has cost their leaders return only once it has drained.
-        if cx.must_spare_network() {
+        // Shards that a full network has cost their leaders return only once it has drained. An owed
+        // recheck still goes, in place of a request that would have been sent.
+        if cx.must_spare_network() && !is_owed {
             return;
         }
         self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);

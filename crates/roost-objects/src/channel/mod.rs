@@ -7,6 +7,7 @@
 
 mod audit;
 mod clearance;
+mod inherited;
 mod numbers;
 pub mod passwords;
 
@@ -14,7 +15,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::Leader;
 use roost_storage::Patch;
 use roost_types::codec;
 use roost_types::collections::SendWindow;
@@ -30,7 +30,7 @@ pub use self::numbers::{
 };
 use self::numbers::{RECEIVED, SENT, last_received_from, last_sent_to, outbox_row, peer_row};
 use crate::messages::{ChannelRecord, Epoch, OwnerMessage, OwnerPayload};
-use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode};
+use crate::rows::{CHANNELS, OUTBOX, ROWS_PER_PAGE, decode};
 use crate::txn::Txn;
 
 /// Beyond this in a shard's outbox, nothing that can wait is added to it.
@@ -64,12 +64,16 @@ pub struct Channels {
     /// Messages that came before their predecessors, by sender and first number.
     ahead: BTreeMap<(ShardId, ChannelSeq), Vec<Bytes>>,
     ahead_bytes: usize,
+    /// When the next page is read, while any channel has unread records.
+    read_at: Option<Instant>,
 }
 
 #[derive(Default)]
 struct Outbound {
     /// Consecutive numbers, never empty.
     window: SendWindow<OutboxEntry>,
+    /// While unread records of earlier terms may follow the window: those of this term, which come after.
+    behind_unread: Option<Vec<OutboxEntry>>,
     bytes: usize,
     resend_at: Option<Instant>,
     /// In a row. After one, a single message at a time probes for the receiver.
@@ -110,8 +114,11 @@ impl Channels {
     }
 
     pub fn is_acknowledged(&self, peer: ShardId, seq: ChannelSeq) -> bool {
-        let oldest = self.outbound.get(&peer).and_then(|outbound| outbound.window.items().front());
-        oldest.is_none_or(|(oldest, _)| oldest.seq > seq)
+        self.oldest_for(peer).is_none_or(|oldest| oldest > seq)
+    }
+
+    fn oldest_for(&self, peer: ShardId) -> Option<ChannelSeq> {
+        Some(self.outbound.get(&peer)?.window.items().front()?.0.seq)
     }
 
     pub fn acknowledged_in_this_term(&self, peer: ShardId) -> ChannelSeq {
@@ -128,16 +135,16 @@ impl Channels {
         // These are not counted, and the peer may have forgotten them.
         while self.take_ahead(peer, ChannelSeq(u64::MAX)).is_some() {}
         let (sent, received) = (last_sent_to(txn, peer), last_received_from(txn, peer));
-        let kept = self.outbound.get(&peer).map_or(0, |outbound| outbound.window.items().len());
-        let counts =
-            ChannelCounts { sent, acknowledged: ChannelSeq(sent.0 - kept as u64), received };
+        let acknowledged = self.oldest_for(peer).map_or(sent, |oldest| ChannelSeq(oldest.0 - 1));
+        let counts = ChannelCounts { sent, acknowledged, received };
         // No record has this number, so the entry changes nothing.
         (txn.remove(&OUTBOX, outbox_row(peer, ChannelSeq(0))), counts)
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
         let open = self.outbound.iter().filter(|it| !self.audit.bars(*it.0));
-        open.filter_map(|(_, outbound)| outbound.resend_at).chain(self.audit.wake_at()).min()
+        let resends = open.filter_map(|(_, outbound)| outbound.resend_at);
+        resends.chain(self.audit.wake_at()).chain(self.read_at).min()
     }
 
     fn enqueue(&mut self, peer: ShardId, queued: OutboxEntry) {
@@ -145,7 +152,10 @@ impl Channels {
         self.bytes += bytes;
         let outbound = self.outbound.entry(peer).or_default();
         outbound.bytes += bytes;
-        outbound.window.push(queued, bytes);
+        match &mut outbound.behind_unread {
+            Some(behind) => behind.push(queued),
+            None => outbound.window.push(queued, bytes),
+        }
     }
 
     /// Detours reorder messages. Keeping a few saves waiting for them to be sent again.
@@ -164,15 +174,6 @@ impl Channels {
         Some((key.1, records))
     }
 
-    pub fn load(log: &Leader<'_>) -> Self {
-        let mut channels = Self { audit: ChannelAudit::load(log), ..Self::default() };
-        for (row, record) in log.space(&OUTBOX).under(b"", None, usize::MAX) {
-            let (peer, seq) = outbox_position(&row);
-            channels.enqueue(peer, OutboxEntry { seq, index: LogIndex(0), record });
-        }
-        channels
-    }
-
     pub fn send_record(&mut self, txn: &mut Txn<'_>, peer: ShardId, record: &ChannelRecord) -> Via {
         if let Some(deploy) = txn.take_untold_deploy(peer) {
             self.send_record(txn, peer, &ChannelRecord::Deploy(deploy));
@@ -188,6 +189,7 @@ impl Channels {
 
     pub fn flush(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
         let (now, committed) = (txn.cx.now.instant, txn.log().committed());
+        self.go_on_reading(txn);
         for (&peer, outbound) in self.outbound.iter_mut().filter(|it| !self.audit.bars(*it.0)) {
             if outbound.resend_at.take_if(|at| *at <= now).is_some() {
                 outbound.window.rewind();
@@ -230,6 +232,10 @@ impl Channels {
             spent.rows.insert(outbox_row(peer, seq), None);
         }
         if outbound.window.items().is_empty() {
+            let (_, last) = self.answered[&peer];
+            self.bytes += outbound.read_after(txn.log(), peer, last, ROWS_PER_PAGE);
+        }
+        if outbound.window.items().is_empty() {
             self.outbound.remove(&peer);
         }
     }
@@ -252,7 +258,7 @@ impl Channels {
     }
 
     /// Marks the next new record as received, so the caller must act on it in the same entry.
-    /// Once the entry is full the rest are dropped, and the sender sends them again.
+    /// While the entry is full or the leader not ready they are dropped, and the sender sends them again.
     pub fn next_record(
         &mut self,
         txn: &mut Txn<'_>,
@@ -261,7 +267,9 @@ impl Channels {
         let (from, seq) = (inbound.peer, inbound.last.next());
         loop {
             let record = inbound.records.get((seq.0 - inbound.first.0) as usize);
-            if let Some(record) = record.filter(|_| !txn.is_entry_full()) {
+            if let Some(record) =
+                record.filter(|_| !txn.is_entry_full() && !txn.log().is_taking_over())
+            {
                 inbound.last = seq;
                 txn.put(&CHANNELS, peer_row(RECEIVED, from), &seq);
                 return Some((Via { from, seq }, decode(record)));
@@ -276,7 +284,8 @@ impl Channels {
             let entries = || outbound.window.items().iter().map(|(entry, _)| entry);
             assert!(entries().next().is_some(), "an idle channel is kept");
             assert!(entries().is_sorted_by(|a, b| a.seq.next() == b.seq && a.index <= b.index));
-            assert_eq!(outbound.bytes, entries().map(|entry| entry.record.len()).sum::<usize>());
+            let all = entries().chain(outbound.behind_unread.iter().flatten());
+            assert_eq!(outbound.bytes, all.map(|entry| entry.record.len()).sum::<usize>());
             bytes += outbound.bytes;
         }
         assert_eq!(self.bytes, bytes);

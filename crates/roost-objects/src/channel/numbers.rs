@@ -30,7 +30,7 @@ pub fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
     row(&[&outbox_prefix(peer), &seq.0.to_be_bytes()])
 }
 
-fn outbox_prefix(peer: ShardId) -> [u8; 8] {
+pub fn outbox_prefix(peer: ShardId) -> [u8; 8] {
     u64::from(peer.0).to_be_bytes()
 }
 

@@ -14,7 +14,7 @@ use roost_storage::Patch;
 use roost_types::background::{Job, ROW_COST, Scheduler};
 use roost_types::codec;
 use roost_types::ids::ObjectKey;
-use roost_types::request::{Answer, AttemptId, STAMP_LIFE, Verdict, is_fresh};
+use roost_types::request::{Answer, AttemptId, Problem, STAMP_LIFE, Verdict, is_fresh};
 use roost_types::time::{Era, Instant, Now, Timestamp};
 
 use crate::messages::Attempt;
@@ -37,6 +37,11 @@ const MAX_BYTES: usize = 32 << 20;
 const SWEPT_EVERY: Duration = Duration::from_secs(1);
 
 const FIRST_ID: AttemptId = AttemptId { stamp: Timestamp(0), nonce: 0 };
+
+/// A new leader reads about this much in a step. A row has one attempt or thousands.
+const PAGE_BYTES: usize = 256 << 10;
+const SCANS_PER_PAGE: usize = 16;
+const ROWS_PER_SCAN: usize = 16;
 
 const HORIZON_ROW: Bytes = Bytes::new();
 
@@ -68,21 +73,52 @@ pub struct Attempts {
     /// The objects whose answers go as they expire. Others' stay until the shard's next attempt.
     swept: BTreeSet<u64>,
     sweep_at: Option<Instant>,
+
+    /// The last row that has been read, while more may follow.
+    unread_after: Option<Bytes>,
 }
 
 impl Attempts {
     pub fn load(log: &Leader<'_>) -> Self {
-        let rows = log.space(&ATTEMPTS);
-        let mut attempts =
-            Self { horizon: rows.read(&HORIZON_ROW).unwrap_or_default(), ..Self::default() };
-        for (key, encoded) in rows.under(b"", Some(&HORIZON_ROW), usize::MAX) {
-            let batch: Vec<Attempt> = decode(&encoded);
-            attempts.push_batch(number(&key), &batch, encoded);
-            attempts.answers.extend(
-                batch.into_iter().map(|attempt| ((attempt.object, attempt.id), attempt.answer)),
-            );
-        }
+        let horizon = log.space(&ATTEMPTS).read(&HORIZON_ROW).unwrap_or_default();
+        let mut attempts = Self { horizon, unread_after: Some(HORIZON_ROW), ..Self::default() };
+        attempts.read_page(log);
         attempts
+    }
+
+    /// Whether it has all that earlier leaders left. Until then the shard starts no work.
+    pub fn is_read(&self) -> bool {
+        self.unread_after.is_none()
+    }
+
+    /// One step over all of a busy shard's attempts could outlast the leases of its thread.
+    pub fn go_on_reading(&mut self, txn: &mut Txn<'_>) {
+        if !self.is_read() {
+            self.read_page(txn.log());
+            txn.set_taking_over(!self.is_read());
+        }
+    }
+
+    /// For the rare work that begins all the same.
+    pub fn finish_reading(&mut self, txn: &mut Txn<'_>) {
+        while !self.is_read() {
+            self.go_on_reading(txn);
+        }
+    }
+
+    fn read_page(&mut self, log: &Leader<'_>) {
+        let (rows, mut bytes) = (log.space(&ATTEMPTS), 0);
+        for _ in 0..SCANS_PER_PAGE {
+            let Some(after) = self.unread_after.take_if(|_| bytes < PAGE_BYTES) else { return };
+            let scanned = rows.under(b"", Some(&after), ROWS_PER_SCAN);
+            self.unread_after = scanned.get(ROWS_PER_SCAN - 1).map(|(key, _)| key.clone());
+            for (key, encoded) in scanned {
+                let batch: Vec<Attempt> = decode(&encoded);
+                bytes += encoded.len();
+                self.push_batch(number(&key), &batch, encoded);
+                self.answers.extend(batch.into_iter().map(|it| ((it.object, it.id), it.answer)));
+            }
+        }
     }
 
     /// The earlier answer, `None` if the attempt is surely new, or a verdict if there is no
@@ -93,6 +129,9 @@ impl Attempts {
         id: AttemptId,
         wall: Timestamp,
     ) -> Result<Option<Answer>, Verdict> {
+        if !self.is_read() {
+            return Err(Verdict::Declined(Problem::Unavailable));
+        }
         // A placeholder may be left from an earlier stay, and its answer forgotten elsewhere.
         let holds = |it: &&Answer| {
             id.stamp > self.horizon
@@ -127,6 +166,7 @@ impl Attempts {
     }
 
     pub fn remember(&mut self, txn: &mut Txn<'_>, attempt: Attempt) {
+        self.finish_reading(txn);
         self.answers.insert((attempt.object, attempt.id), attempt.answer.clone());
         txn.state.unsealed_bytes += attempt.bytes();
         self.open.push(attempt);
@@ -156,6 +196,7 @@ impl Attempts {
         object: &ObjectKey,
         after: Option<AttemptId>,
     ) -> impl Iterator<Item = Attempt> {
+        assert!(self.is_read(), "an object would leave without its attempts");
         let object = object.stable_hash();
         let first = after.unwrap_or(FIRST_ID);
         let answers = self.answers.range((object, first)..);
@@ -190,6 +231,12 @@ impl Attempts {
 
     /// Adds what has changed to the open entry, so that an attempt commits together with its write.
     pub fn seal(&mut self, txn: &mut Txn<'_>) {
+        if self.horizon_unsaved {
+            self.finish_reading(txn);
+        }
+        if !self.is_read() {
+            return;
+        }
         let now = txn.cx.now;
         let wall = now.wall;
         self.leave_the_future(wall);

@@ -84,6 +84,7 @@ impl Migrations<'_, '_> {
     /// Moves an object that was born in this entry, and so is small, with no copy beforehand.
     pub(super) fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
         let rows = self.txn.space(&object.space).under(b"", None, usize::MAX);
+        self.attempts.finish_reading(self.txn);
         let attempts = self.attempts.of(&object.key, None).collect();
         let chunk = MigrationChunk { patch: Patch::of_rows(rows), attempts };
         self.depart_whole(object, destination, chunk);
@@ -110,6 +111,7 @@ impl Migrations<'_, '_> {
         let page = self.txn.space(&object.space).page(b"", None, small_bytes);
         let mut chunk = MigrationChunk { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
         let mut bytes = chunk.bytes();
+        self.attempts.finish_reading(self.txn);
         chunk.attempts.extend(self.attempts.of(&object.key, None).take_while(|attempt| {
             bytes += attempt.bytes();
             bytes < small_bytes
@@ -179,6 +181,7 @@ impl Migrations<'_, '_> {
         let move_number = object.header.move_number.next();
         let version = object.header.version.max(Version(object.header.serial));
         let floor = Floor { version, move_number };
+        self.attempts.finish_reading(self.txn);
         let newest = self.attempts.of(&object.key, None).last().map(|attempt| attempt.id.stamp);
         let horizon = self.attempts.horizon().max(newest.unwrap_or_default());
         let receipts = receipts(self.txn, object);

@@ -13,7 +13,7 @@ use roost_types::time::Instant;
 
 use super::Migrations;
 use crate::messages::ChannelRecord;
-use crate::rows::{NEWBORNS, RowsExt, decode};
+use crate::rows::{InheritedRows, NEWBORNS, decode};
 
 /// Enough for a failover or two. Objects then stay where they are, until demand moves them.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
@@ -29,6 +29,8 @@ pub struct Newborns {
     targets: Map<ObjectKey, BirthTarget>,
     lines: BTreeMap<ShardId, BirthLine>,
     review_at: Option<Instant>,
+    /// While some that earlier leaders left may be missing from `targets`.
+    unread: Option<InheritedRows>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +57,7 @@ pub enum NewbornStep {
 
 impl Newborns {
     pub fn wake_at(&self) -> Option<Instant> {
-        self.review_at
+        self.unread.iter().filter_map(InheritedRows::wake_at).chain(self.review_at).min()
     }
 
     pub(super) fn caller(&self, key: &ObjectKey) -> Option<SiteId> {
@@ -84,7 +86,9 @@ impl Migrations<'_, '_> {
 
     /// The object no longer waits, if it did.
     pub fn unqueue_newborn(&mut self, key: &ObjectKey) {
-        if self.state.newborns.targets.remove(key).is_some() {
+        let Newborns { targets, unread, .. } = &mut self.state.newborns;
+        let has_row = || self.txn.read::<ShardId>(&NEWBORNS, key.as_bytes()).is_some();
+        if targets.remove(key).is_some() || (unread.is_some() && has_row()) {
             self.txn.remove(&NEWBORNS, key.as_bytes().clone());
         }
     }
@@ -101,14 +105,28 @@ impl Migrations<'_, '_> {
 
     /// Goes on with those that an earlier leader left.
     pub fn inherit_newborns(&mut self) {
-        for (row, shard) in self.txn.space(&NEWBORNS).under(b"", None, usize::MAX) {
+        self.state.newborns.unread = Some(InheritedRows::unread(b"", self.txn.cx.now.instant));
+        self.read_inherited_newborns();
+    }
+
+    fn read_inherited_newborns(&mut self) {
+        let (newborns, now) = (&mut self.state.newborns, self.txn.cx.now.instant);
+        let Some(mut unread) = newborns.unread.take_if(|it| it.wake_at() <= Some(now)) else {
+            return;
+        };
+        for (row, shard) in unread.next_page(&self.txn.space(&NEWBORNS), now) {
             let key = row.try_into().expect("a newborn's row is its object's key");
-            self.state.newborns.add(key, decode(&shard), None, self.txn.cx.now.instant);
+            // The walk also meets those of this term.
+            if !newborns.targets.contains_key(&key) {
+                newborns.add(key, decode(&shard), None, now);
+            }
         }
+        newborns.unread = unread.wake_at().map(|_| unread);
     }
 
     /// The shards that objects wait for. The caller takes the [steps](Self::next_newborn_step) of each.
     pub fn begin_newborn_review(&mut self) -> Option<Vec<ShardId>> {
+        self.read_inherited_newborns();
         let newborns = &self.state.newborns;
         let has_work = newborns.review_at.is_some() || !newborns.lines.is_empty();
         has_work.then(|| newborns.lines.keys().copied().collect())

@@ -337,6 +337,7 @@ impl Migrations<'_, '_> {
         if !self.channels.is_acknowledged(target, id.invitation) {
             return None;
         }
+        self.attempts.finish_reading(self.txn);
         let committed = self.txn.log().committed();
         let awaits_pages = loop {
             let awaits_pages = reader.awaits_pages();

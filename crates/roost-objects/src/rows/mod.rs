@@ -4,6 +4,7 @@ mod convergence;
 mod floor;
 mod generations;
 mod header;
+mod inherited;
 mod last_write;
 mod layout;
 mod lineage;
@@ -21,6 +22,7 @@ pub use self::convergence::Convergence;
 pub use self::floor::{Floor, SlotState, UnusedSlots, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
+pub use self::inherited::{InheritedRows, PAGE_GAP, ROWS_PER_PAGE};
 pub use self::last_write::{LastWrite, LastWriteRow};
 pub use self::layout::{
     ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,

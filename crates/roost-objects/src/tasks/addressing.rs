@@ -20,12 +20,11 @@ use roost_types::time::Instant;
 use roost_types::wire::objects::MailMark;
 
 use super::Tasks;
-use super::inherited_mail::InheritedMail;
 use super::reminders::MailReminders;
 use super::search::ReceiverSearch;
 use crate::directory::Standing;
 use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
-use crate::rows::{HELD_MAIL, UNADDRESSED, decode, row};
+use crate::rows::{HELD_MAIL, InheritedRows, UNADDRESSED, decode, row};
 use crate::txn::Txn;
 
 /// Beyond this much waiting mail, requests may add none for a receiver that is being searched for.
@@ -63,7 +62,7 @@ const RECEIVERS_FREED_ASIDE: usize = 1024;
 pub struct Addressing {
     /// That of the latest mail. All that earlier leaders left is below it.
     mark: MailMark,
-    inherited: InheritedMail,
+    inherited: InheritedRows,
     /// A tree, since a hash table moves all its entries in the step that outgrows it.
     receivers: BTreeMap<ObjectKey, WaitingMail>,
     bytes: usize,
@@ -84,7 +83,7 @@ pub struct Addressing {
 #[derive(Default)]
 struct WaitingMail {
     /// The rows of its mail, oldest first. A scan would have to pass all that have been removed.
-    /// Any that are left to [`InheritedMail`] come after all of these.
+    /// Any that are left to [`InheritedRows`] come after all of these.
     /// With none, a request waits to hear whether it may send any.
     rows: VecDeque<Bytes>,
     round: usize,
@@ -118,7 +117,7 @@ impl Addressing {
     pub fn new(term: Term, now: Instant) -> Self {
         Self {
             mark: MailMark { term, number: 0 },
-            inherited: InheritedMail::unread(now),
+            inherited: InheritedRows::unread(UNADDRESSED, now),
             receivers: BTreeMap::new(),
             bytes: 0,
             rounds: BTreeSet::new(),

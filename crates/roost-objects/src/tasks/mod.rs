@@ -13,7 +13,6 @@ mod failed;
 mod failed_index;
 mod failed_orders;
 mod held_mail;
-mod inherited_mail;
 mod mail;
 mod newer_schema;
 mod next;

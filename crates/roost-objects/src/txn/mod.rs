@@ -233,6 +233,10 @@ impl<'a> Txn<'a> {
         self.log.note_awaited_shards(shards);
     }
 
+    pub fn set_taking_over(&mut self, is_taking_over: bool) {
+        self.log.set_taking_over(is_taking_over);
+    }
+
     pub fn withhold(&mut self, why: Option<Withheld>) {
         self.log.withhold(why);
     }

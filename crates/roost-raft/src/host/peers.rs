@@ -58,6 +58,8 @@ pub enum Observation {
     Silent(Duration),
     /// The peer says that its disk is nearly full.
     ShortOfRoom,
+    /// The peer says that it can take no more.
+    OutOfRoom,
     /// The peer, as a leader, says whether this node limps.
     Verdict {
         limps: bool,
@@ -98,6 +100,7 @@ struct Peer {
     outages: Outages,
     /// When it last said that its disk is nearly full.
     short_of_room_at: Option<Instant>,
+    out_of_room_at: Option<Instant>,
     /// When this node, as a leader, last asked it something.
     asked_at: Option<Instant>,
     /// Whether it says that this node limps, and when it last did as a leader.
@@ -159,6 +162,7 @@ impl Peers {
             }
             Observation::Silent(waited) => peer.missed = peer.missed.or(Some(at - waited)),
             Observation::ShortOfRoom => peer.short_of_room_at = Some(at),
+            Observation::OutOfRoom => peer.out_of_room_at = Some(at),
             Observation::Verdict { limps } => peer.verdict = Some((limps, at)),
             Observation::Voted { is_late } => {
                 peer.votes_late_until = if is_late { at + LATE_VOTE_REMEMBERED } else { at };
@@ -259,6 +263,11 @@ impl Peers {
     pub fn is_short_of_room(&self, now: Instant, node: NodeId) -> bool {
         let short_at = self.peers.get(&node).and_then(|peer| peer.short_of_room_at);
         short_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
+    }
+
+    pub fn is_out_of_room(&self, now: Instant, node: NodeId) -> bool {
+        let out_at = self.peers.get(&node).and_then(|peer| peer.out_of_room_at);
+        out_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
     }
 
     /// Whether a copy to the node may never end.

@@ -207,7 +207,7 @@ impl<'a> Leader<'a> {
         self.leadership.roll_calls.first_unanswered()
     }
 
-    /// False while too much is uncommitted, while the lead is about to be handed over, while a
+    /// False while too much is uncommitted, while the lead is being handed or taken over, while a
     /// member must catch up, and while the shard is withheld.
     /// The owner then starts no turns, so that the log drains.
     pub fn has_room(&self) -> bool {
@@ -216,9 +216,18 @@ impl<'a> Leader<'a> {
         let open = self.open_bytes() as u64;
         sealed + open < UNCOMMITTED_BYTES
             && !self.is_handing_over()
+            && !self.leadership.is_taking_over
             && self.withheld().is_none()
             && self.leadership.throttle.admits(open)
             && !self.storage.is_behind()
+    }
+
+    pub fn set_taking_over(&mut self, is_taking_over: bool) {
+        self.leadership.is_taking_over = is_taking_over;
+    }
+
+    pub fn is_taking_over(&self) -> bool {
+        self.leadership.is_taking_over
     }
 
     /// The lead passes only once all is committed, so whatever can wait should write nothing.

@@ -71,6 +71,8 @@ pub struct Leadership {
     awaited_shards: Vec<ShardId>,
     /// A follower has said so.
     has_lost_nothing: bool,
+    /// The owner still reads what earlier leaders left, and can start no work.
+    is_taking_over: bool,
     roll_calls: RollCalls,
     read_shortcuts: ReadShortcuts,
     throttle: WriteThrottle,

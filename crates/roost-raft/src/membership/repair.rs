@@ -37,6 +37,8 @@ enum RepairPlan {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Choice {
     Any,
+    /// None that has no room left.
+    NotFull,
     /// None that has little room.
     Roomy,
     /// None that keeps failing, or has little room.
@@ -195,7 +197,11 @@ impl<'a> Repair<'a> {
         if !current.voters.iter().any(|&voter| self.has_failed(voter)) {
             return self.towards_nearest(host, missed, Choice::Roomy);
         }
-        let nearest = self.towards_nearest(host, missed, Choice::Any);
+        let nearest = match self.towards_nearest(host, missed, Choice::NotFull) {
+            plan @ RepairPlan::Swap { outgoing, .. } if self.has_failed(outgoing) => plan,
+            RepairPlan::Wait => RepairPlan::Wait,
+            _ => self.towards_nearest(host, missed, Choice::Any),
+        };
 
         let is_spare =
             |&node: &NodeId| Some(node) != missed && !self.cx.clock.has_foreign_time(node);
@@ -264,6 +270,7 @@ impl<'a> Repair<'a> {
                 || missed == Some(node)
                 || !is_allowed
                 || !roster::is_active(map, node)
+                || (choice == Choice::NotFull && host.peers.is_out_of_room(now, node))
                 || (choice == Choice::Roomy && host.peers.is_short_of_room(now, node))
                 || (choice == Choice::Reliable && host.peers.is_poor_spare(now, node))
             {

@@ -92,6 +92,7 @@ impl Replica {
                 leadership.on_short_of_room(from.node);
             }
             (Rpc::OutOfRoom, Role::Leading(leadership)) if is_current => {
+                host.observe(cx.now.instant, from.node, Observation::OutOfRoom);
                 leadership.on_out_of_room(from.node);
             }
             (Rpc::NothingLost, Role::Leading(leadership)) if is_current => {

@@ -221,7 +221,10 @@ impl Follower {
             if host.storage.room() != Room::Ample {
                 member.send(host, self.leader, Rpc::ShortOfRoom);
             }
-            if host.is_out_of_room(cx) {
+            let is_stuck_learner = state.cursor().is_some()
+                && !state.log().membership().is_voter(cx.me)
+                && !host.storage.has_room_for_copies();
+            if host.is_out_of_room(cx) || (is_stuck_learner && cx.map.wire_6_in_force()) {
                 member.send(host, self.leader, Rpc::OutOfRoom);
             }
         }

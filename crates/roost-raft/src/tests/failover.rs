@@ -183,6 +183,19 @@ fn the_one_node_whose_checkpoint_crawls_gives_up_the_lead_and_stands_aside_once_
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_serves_though_the_checkpoints_of_three_followers_crawl() {
+    let mut rig = Rig::serving(5, 1, 1);
+    (2..5).for_each(|node| rig.machine(node).are_checkpoints_hung = true);
+    write_until_behind(&mut rig, 4);
+    crawl_for(&mut rig, 5);
+    assert!(rig.all_shards_serve());
+    rig.write_for(ms(3000));
+    crawl_for(&mut rig, 12);
+    assert!(rig.all_shards_serve(), "KNOWN BUG: all three stand aside, to bound their memory");
+}
+
+#[test]
 fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
     let mut rig = Rig::serving(5, 1, 1);
     for node in rig.nodes() {

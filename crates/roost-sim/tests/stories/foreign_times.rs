@@ -133,6 +133,16 @@ fn a_spare_that_was_ahead_joins_once_its_time_is_put_right() {
 }
 
 #[test]
+fn a_shard_names_the_spares_that_it_passes_over_for_their_time() {
+    let (mut sim, _) = two_metros_that_are_hours_apart();
+    sim.crash(NodeId(4));
+    sim.run_for(secs(25));
+    let advice = Vec::from_iter(sim.statuses(NodeId(0)).into_iter().filter_map(|it| it.advice));
+    let explains = |it: &String| it.contains("lon1-0") && it.contains("roost accept-time");
+    assert!(!advice.is_empty() && advice.iter().all(explains), "{advice:?}");
+}
+
+#[test]
 fn a_shard_passes_over_spares_that_are_ahead_for_a_farther_one() {
     let (mut sim, hall) = second_metro_is_hours_ahead(&[5, 5, 5]);
     sim.crash(NodeId(4));

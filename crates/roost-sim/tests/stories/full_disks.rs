@@ -9,7 +9,8 @@ use roost_sim::{Seed, Sim, diarist_key, metros, object_key, plain_request, secs}
 use serde_json::json;
 
 use crate::failed_work::deploy;
-use crate::known_bugs::setup::nodes_in;
+use crate::known_bugs::full_disks::grow_the_shard_of;
+use crate::known_bugs::setup::{cluster, nodes_in, register_in};
 use crate::raw::{answer, pinned, read, write, write_request};
 
 #[derive(State)]
@@ -297,4 +298,29 @@ fn no_timer_or_call_passes_a_timer_for_lack_of_room_and_a_resting_object_can_be_
     assert_eq!(read(&mut sim, node, &order, "get", json!({})), "");
     assert_eq!(read(&mut sim, node, &ledger, "get", json!({})), "an order");
     assert!(!is_refused(&mut sim, plain_request(&ticker, Operation::Delete)));
+}
+
+#[test]
+fn a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_short() {
+    let mut sim = cluster(&[7], 1);
+    let (register, dead) = (register_in(&mut sim, "nyc1"), sim.node("nyc5"));
+    grow_the_shard_of(&mut sim, &register);
+    sim.set_room(sim.node("nyc6"), Room::Last);
+    sim.set_room(sim.node("nyc7"), Room::Short);
+    sim.crash(dead);
+    sim.run_for(secs(40));
+    assert!(!sim.members(&register.key).contains(&dead), "it waits for the nearest");
+}
+
+#[test]
+fn a_shard_names_its_only_spare_if_that_has_no_room() {
+    let mut sim = cluster(&[6], 1);
+    let register = register_in(&mut sim, "nyc1");
+    grow_the_shard_of(&mut sim, &register);
+    sim.set_room(sim.node("nyc6"), Room::Last);
+    sim.crash(sim.node("nyc5"));
+    sim.run_for(secs(30));
+    let statuses = sim.statuses(sim.node("nyc1"));
+    let advice = Vec::from_iter(statuses.into_iter().filter_map(|it| it.advice));
+    assert!(advice.iter().any(|it| it.contains("free some space on nyc6-0")), "{advice:?}");
 }

@@ -35,6 +35,25 @@ fn so_does_one_whose_rounds_come_near_the_shortest_promise() {
     [100, 200].map(ms).into_iter().for_each(writes_cause_no_election);
 }
 
+// Five nodes share a core, so a round takes five times its work. A flood's first round has this much.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_does_one_whose_long_round_is_mostly_a_wait_for_a_shared_core() {
+    let elections_if_starved = |times| {
+        let (mut sim, node) = one_metro();
+        let hot = register(&mut sim, "hot");
+        sim.nodes().for_each(|id| sim.starve(id, times));
+        let before = sim.total(|counters| counters.elections);
+        sim.charge_for_cpu(CpuCosts { write: ms(200), ..CpuCosts::MEASURED });
+        for _ in 0..5 {
+            sim.request(node, write_request(&hot, "put", json!({"value": 1})));
+        }
+        sim.total(|counters| counters.elections) - before
+    };
+    assert_eq!(elections_if_starved(0), 0);
+    assert!(elections_if_starved(4) == 0, "KNOWN BUG: the round outlasts the longest promise");
+}
+
 /// One client writes, a call at a time, and each write takes its owner's thread as long as a large one does.
 fn writes_cause_no_election(cost: Duration) {
     let (mut sim, node) = one_metro();

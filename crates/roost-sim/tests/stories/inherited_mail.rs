@@ -1,9 +1,9 @@
-//! A new leader reads the mail that waits in its shard a page at a time, and serves meanwhile.
+//! A new leader reads what waits to leave its shard a page at a time, and serves meanwhile.
 
 use roost_core::ids::ObjectKey;
 use roost_core::storage::SharedRows;
-use roost_sdk::{App, Cell, Class, State, Turn, class};
-use roost_sim::{Sim, object_key, secs};
+use roost_sdk::{App, Cell, Class as _, State, Turn, class};
+use roost_sim::{Ask, Call, Class, Object, Sim, ms, object_key, secs};
 use serde_json::json;
 
 use crate::known_bugs::setup::{cluster, nodes_in};
@@ -65,6 +65,62 @@ fn mail_waiting_for_london() -> (Sim, [ObjectKey; 2]) {
 #[test]
 fn no_step_of_a_new_leader_reads_much_of_the_waiting_mail() {
     let (mut sim, _) = mail_waiting_for_london();
+    fail_over_in_short_steps(&mut sim, RECEIVERS);
+}
+
+// London answers for the receivers at once, and takes seconds to acknowledge their mail.
+#[test]
+fn nor_of_its_outbox_whose_records_still_go_once_and_in_order() {
+    let (mut sim, [_, second]) = mail_waiting_for_london();
+    let london = nodes_in(&sim, "lon");
+    london.iter().for_each(|&id| sim.slow_disk(id, ms(1500)));
+    sim.mend_links();
+    sim.run_for(ms(1800));
+    sim.isolate(&london);
+    london.iter().for_each(|&id| sim.revive(id));
+    sim.run_for(secs(70));
+    fail_over_in_short_steps(&mut sim, RECEIVERS);
+
+    sim.mend_links();
+    sim.kill(sim.owner(&second).or(sim.registrar(&second)).unwrap());
+    let args =
+        json!({"to": Vec::from_iter((0..RECEIVERS).step_by(100).map(receiver)), "letter": 2});
+    write(&mut sim, london[0], &second, "send", args);
+    sim.run_for(secs(10));
+    for number in (0..RECEIVERS).step_by(25) {
+        let expected = if number % 100 == 0 { json!([1, 2]) } else { json!([1]) };
+        let key = object_key("penpal", &receiver(number));
+        assert_eq!(read(&mut sim, london[0], &key, "letters", json!({})), expected, "{key:?}");
+    }
+}
+
+#[test]
+fn nor_of_the_newborns_that_wait_for_their_birth_site() {
+    const NEWBORNS: usize = 8000;
+    let mut sim = cluster(&[5, 5], 1);
+    sim.set_checkpoint_bytes(1 << 19);
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.wait_until_healthy();
+    let (home, birth_site) = (sim.site("nyc1"), Some(sim.site("lon1")));
+    let all = (0..).map(|number| Object::new(Class::Register, &format!("{number}@nyc1")));
+    let is_in_shard =
+        |it: &Object| sim.map().home_shard(home, &it.key) == Some(sim.map().site(home).shards[0]);
+    let registers = Vec::from_iter(all.filter(is_in_shard).take(NEWBORNS));
+    sim.isolate(&nodes_in(&sim, "lon"));
+    for register in &registers {
+        let first = Ask { birth_site, ..Ask::new(register, Call::Put { value: 1 }) };
+        sim.begin(sim.node("nyc2"), first);
+        sim.run_for(ms(1) / 4);
+    }
+    sim.run_for(secs(2));
+    fail_over_in_short_steps(&mut sim, NEWBORNS);
+    sim.mend_links();
+    sim.run_for(secs(10));
+    assert!(registers.iter().all(|it| sim.owner(&it.key) == Some(sim.node("lon1"))));
+}
+
+/// The next leader has about so many rows to read.
+fn fail_over_in_short_steps(sim: &mut Sim, rows: usize) {
     sim.kill(sim.node("nyc1"));
     let before = SharedRows::scanned();
     let (mut seen, mut most) = (before, 0);
@@ -73,7 +129,7 @@ fn no_step_of_a_new_leader_reads_much_of_the_waiting_mail() {
         seen = SharedRows::scanned();
         false
     });
-    assert!(seen - before > RECEIVERS / 2, "most of the mail is in the store, where reads count");
+    assert!(seen - before > rows / 2, "most of them are in the store, where reads count");
     assert!(most < 2000, "one step read {most} rows");
 }
 

@@ -5,6 +5,9 @@ use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, plain_request, se
 
 use crate::put;
 
+use crate::known_bugs::setup::{cluster, pin, register_in};
+use crate::raw::inspect;
+
 fn busy_cluster() -> (Sim, Traffic) {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let ids = ["sale", "sale@nyc1"];
@@ -84,4 +87,15 @@ fn repair_stays_within_a_confinement_until_its_lifting_is_committed() {
     sim.heal();
     assert!(sim.run_until(secs(5), |sim| sim.members(&register.key).contains(&outsider)));
     sim.finish();
+}
+
+#[test]
+fn a_past_move_names_a_site_that_has_since_been_removed() {
+    let mut sim = cluster(&[6], 1);
+    let register = register_in(&mut sim, "nyc1");
+    pin(&mut sim, &register.key, "nyc6");
+    sim.retire(sim.node("nyc6"));
+    sim.run_for(secs(10));
+    let last = inspect(&mut sim, &register.key).moves.pop().unwrap();
+    assert!(last.from == "nyc1" && last.to.ends_with("(once nyc6)"), "{last:?}");
 }

@@ -245,3 +245,31 @@ fn a_write_is_answered_by_the_followers_near_its_gateway_though_others_are_faste
     let (longest, _) = sale.write(secs(1));
     assert!(longest < ms(10), "{longest:?}");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_owner_reads_stay_near_while_only_one_neighbour_is() {
+    let (mut sim, register, owner) = cluster_with_poor_links(&[3, 5], &[]);
+    let time_to_read = |sim: &mut Sim| {
+        let start = sim.now();
+        assert!(get(sim, owner, &register).is_some());
+        sim.now() - start
+    };
+    assert!(time_to_read(&mut sim) < ms(10));
+    for site in ["nyc1", "nyc2"] {
+        sim.slow_link(sim.node(site), sim.node("nyc3"), ms(200));
+    }
+    let best = (0..20).map(|_| time_to_read(&mut sim)).min().unwrap();
+    assert!(best < ms(10), "KNOWN BUG: each waits {best:?} for a third member");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_no_write_is_late_as_a_slow_link_moves_the_lead_next_door() {
+    let mut sale = Sale::new(7, "osa1", &["osa1", "osa2"]);
+    assert!(sale.write(secs(1)).0 < ms(10));
+    sale.slow("osa1", "osa2");
+    let (longest, _) = sale.write(secs(1));
+    assert!(sale.is_led_from("tyo1"));
+    assert!(longest < ms(10), "KNOWN BUG: one waited {longest:?}");
+}

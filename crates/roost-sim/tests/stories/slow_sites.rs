@@ -12,7 +12,7 @@ fn slow_down(sim: &mut Sim, site: &str, round_trip: Duration) {
     sim.run_for(secs(5));
 }
 
-pub fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration, limit: Duration) -> bool {
+fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration, limit: Duration) -> bool {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     slow_down(&mut sim, "nyc5", round_trip);
     sim.nodes().for_each(|id| sim.crash(id));
@@ -30,6 +30,14 @@ fn shards_recover_from_a_power_cut_beside_a_slow_site() {
             recovers_from_a_power_cut_with_one_site_at(round_trip, secs(10)),
             "at {round_trip:?}"
         );
+    }
+}
+
+#[test]
+fn shards_recover_beside_a_site_whose_round_trips_take_seconds() {
+    for round_trip in [1700, 2500].map(ms) {
+        let recovers = recovers_from_a_power_cut_with_one_site_at(round_trip, secs(30));
+        assert!(recovers, "at {round_trip:?}");
     }
 }
 

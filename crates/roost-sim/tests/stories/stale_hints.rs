@@ -1,7 +1,7 @@
 //! A hint to a lost region keeps no gateway from an object that is not there.
 
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Object, Reply, Sim, secs};
+use roost_sim::{Ask, Call, Class, Object, Reply, Sim, ms, secs};
 
 use crate::known_bugs::setup::{
     cluster, crash_all_in, id_registered_in, nodes_in, pin, register_in,
@@ -73,4 +73,28 @@ fn an_id_whose_object_was_deleted_in_a_lost_region_can_be_used_again() {
     crash_all_in(&mut sim, "lon");
     sim.run_for(secs(12));
     gateways.iter().for_each(|&it| assert_eq!(get(&mut sim, it, &register), Some(Reply::Null)));
+}
+
+#[test]
+fn a_gateway_whose_network_is_full_reaches_an_object_that_has_left_a_lost_region() {
+    let mut sim = cluster(&[5, 5, 5], 1);
+    let register = register_in(&mut sim, "nyc1");
+    let gateway = evacuate(&mut sim, &register)[0];
+    sim.cap_network(gateway, 100);
+    let load_for_4_s = |sim: &mut Sim| {
+        for number in 0..800 {
+            let site = ["nyc", "sin"][number % 2];
+            let other = Object::new(Class::Register, &format!("{number}@{site}{}", number % 5 + 1));
+            sim.begin(gateway, Ask::new(&other, Call::Get));
+            sim.run_for(ms(5));
+        }
+        assert!(sim.core(gateway).unwrap().context().must_spare_network());
+    };
+    load_for_4_s(&mut sim);
+    let is_answered = (0..3).any(|_| {
+        let read = sim.begin(gateway, Ask::new(&register, Call::Get));
+        load_for_4_s(&mut sim);
+        sim.wait_for(read).unwrap().answer.is_ok()
+    });
+    assert!(is_answered, "it still looks for it in London");
 }

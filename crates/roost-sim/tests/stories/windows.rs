@@ -452,6 +452,29 @@ fn a_starved_node_gives_shards_away() {
     assert_eq!(bed.elections(), elections);
 }
 
+/// One object gets half of what its node could do. The site's node then has a fifth of a core.
+fn refusals_of_a_hot_object_beside_starved(site: &str) -> u32 {
+    let mut bed = Bed::new(&metros(&[5]));
+    let load = bed.stream("nyc1", 1, CAPACITY / 2);
+    bed.sim.starve(bed.sim.node(site), 4);
+    bed.run(secs(10), [&load]);
+    let [later] = bed.run(secs(2), [&load]).map(|it| bed.tally(it));
+    assert!(later.unavailable == 0 && later.longest_wait < secs(1), "{later:?}");
+    later.refused
+}
+
+#[test]
+fn a_starved_follower_gets_no_call_refused() {
+    assert_eq!(refusals_of_a_hot_object_beside_starved("nyc2"), 0);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_starved_node_gives_its_only_busy_shard_to_an_idle_neighbour() {
+    let refused = refusals_of_a_hot_object_beside_starved("nyc1");
+    assert!(refused == 0, "KNOWN BUG: it keeps the shard, and {refused} calls were refused");
+}
+
 #[test]
 fn a_hot_shard_stays_where_all_nodes_are_starved_alike() {
     let mut bed = Bed::new(&metros(&[5]));

@@ -364,7 +364,8 @@ impl ClusterClock {
             self.suspect_pause();
         }
         let round_trip = (now - echoed).saturating_sub(held);
-        if round_trip > MAX_ROUND_TRIP || self.paused_at.is_some_and(|at| echoed < at) {
+        let is_too_slow = round_trip > MAX_ROUND_TRIP && !self.can_use_slow(report, round_trip);
+        if is_too_slow || self.paused_at.is_some_and(|at| echoed < at) {
             return;
         }
         let reading = Reading { report, received: now, round_trip };

@@ -8,7 +8,7 @@ use super::setup::{cluster, nodes_in, register_in, takes_a_write_within};
 use crate::raw::write;
 
 /// Adds 6 MB to the register's shard.
-fn grow_the_shard_of(sim: &mut Sim, register: &Object) {
+pub fn grow_the_shard_of(sim: &mut Sim, register: &Object) {
     let (gateway, site) = (sim.node("nyc1"), sim.site("nyc1"));
     let shard = sim.map().home_shard(site, &register.key);
     let others = (0..).map(|number| object_key("register", &format!("{number}@nyc1")));
@@ -34,19 +34,6 @@ fn known_bug_a_full_node_that_is_far_behind_votes_after_a_restart() {
     sim.crash(second);
     let serves = takes_a_write_within(&mut sim, secs(15), gateway, &register);
     assert!(serves, "KNOWN BUG: it has no room for the entries that would confirm it");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_short() {
-    let mut sim = cluster(&[7], 1);
-    let (register, dead) = (register_in(&mut sim, "nyc1"), sim.node("nyc5"));
-    grow_the_shard_of(&mut sim, &register);
-    sim.set_room(sim.node("nyc6"), Room::Last);
-    sim.set_room(sim.node("nyc7"), Room::Short);
-    sim.crash(dead);
-    sim.run_for(secs(40));
-    assert!(!sim.members(&register.key).contains(&dead), "KNOWN BUG: it waits for the nearest");
 }
 
 #[test]

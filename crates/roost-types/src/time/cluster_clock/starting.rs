@@ -12,10 +12,13 @@ use super::{ClusterClock, timestamp};
 use crate::ids::NodeId;
 use crate::time::Instant;
 use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, Walls};
-use crate::time::clock_report::{TimeNote, millis, signed};
+use crate::time::clock_report::{ClockReport, Knowledge, TimeNote, millis, signed};
 
 /// How long a node waits for a better answer. A stranger that takes longer is out of reach.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// As long as a recovery waits for a vote.
+const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(4);
 
 /// The longest outage that wall clocks alone can prove. They may have jumped instead, and believing
 /// them further could delete what is meant to last for days.
@@ -132,6 +135,20 @@ impl ClusterClock {
         let walls = self.guessed_bounds();
         let is_capped = starter != Starter::Joiner && !walls.is_far_behind(floor);
         earliest.earliest.min(if is_capped { walls.latest } else { i64::MAX }).max(floor)
+    }
+
+    /// A start waits for every member's log, and what a log says does not suffer from a slow answer. A wall
+    /// clock's reading does, so a quorum of quick ones must have settled that already.
+    pub(super) fn can_use_slow(&self, report: ClockReport, round_trip: Duration) -> bool {
+        let (own, now) = (signed(self.machine.wall), self.machine.instant);
+        let agrees = |&&node: &&NodeId| {
+            let wall = self.readings.get(&node).map(|it| it.wall_at(now));
+            node == self.me || wall.is_some_and(|it| Range::at(it.earliest).widened().contains(own))
+        };
+        !self.keeps_time()
+            && round_trip <= SLOWEST_ROUND_TRIP
+            && matches!(report.knows, Knowledge::Nothing | Knowledge::AtLeast(_))
+            && self.shards.iter().any(|voters| voters.iter().filter(agrees).count() >= QUORUM)
     }
 
     fn is_heard(&self, node: NodeId) -> bool {

@@ -126,7 +126,8 @@ pub enum Rpc {
     ReportPresence {
         gateway: NodeId,
     },
-    /// Follows [`Self::ShortOfRoom`] once more entries could fill the disk. From wire version 6 on.
+    /// Follows [`Self::ShortOfRoom`] once more entries, or more of a learner's copy, could fill the disk.
+    /// From wire version 6 on.
     OutOfRoom,
     /// Tells a leader that does not serve that three voters have run since the sender saw the shard
     /// serve. From wire version 7 on.

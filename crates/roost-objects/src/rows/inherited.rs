@@ -1,7 +1,7 @@
-//! A new leader's walk over the mail that waits in its shard, a page at a time.
+//! A new leader's walk over rows that wait in its shard, such as mail, a page at a time.
 //!
-//! One step over all of it could outlast the leases of every shard on the thread. The walk keeps its
-//! own pace and is not background work, since a purchase may wait for any of the mail.
+//! One step over all of them could outlast the leases of every shard on the thread. The walk keeps its
+//! own pace and is not background work, since a purchase may wait for any of them.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -11,26 +11,25 @@ use roost_sdk::runtime::Rows;
 use roost_storage::end_of;
 use roost_types::time::Instant;
 
-use crate::rows::UNADDRESSED;
+pub const ROWS_PER_PAGE: usize = 512;
+pub const PAGE_GAP: Duration = Duration::from_millis(5);
 
-const ROWS_PER_PAGE: usize = 512;
-const PAGE_GAP: Duration = Duration::from_millis(5);
-
-/// Large mail counts as a row for each so many bytes.
+/// A large row counts as one for each so many bytes.
 const BYTES_PER_ROW: usize = 2048;
 
 /// What a stride counts for at least, since it may have passed only removed rows.
 const ROWS_PER_STRIDE: usize = 16;
 
-pub struct InheritedMail {
+pub struct InheritedRows {
+    prefix: &'static [u8],
     /// All rows up to this key have been read. `None` once the walk has ended.
     read_through: Option<Bytes>,
     page_at: Instant,
 }
 
-impl InheritedMail {
-    pub fn unread(now: Instant) -> Self {
-        Self { read_through: Some(Bytes::from_static(UNADDRESSED)), page_at: now }
+impl InheritedRows {
+    pub fn unread(prefix: &'static [u8], now: Instant) -> Self {
+        Self { prefix, read_through: Some(Bytes::from_static(prefix)), page_at: now }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -42,11 +41,11 @@ impl InheritedMail {
     }
 
     pub fn next_page(&mut self, rows: &impl Rows, now: Instant) -> Vec<(Bytes, Bytes)> {
-        let (mut page, mut left, end) = (Vec::new(), ROWS_PER_PAGE, end_of(UNADDRESSED));
+        let (mut page, mut left, end) = (Vec::new(), ROWS_PER_PAGE, end_of(self.prefix));
         while let Some(after) = self.read_through.take_if(|_| left > 0) {
             let stride =
                 rows.stride((Excluded(&after), end.as_deref().map_or(Unbounded, Excluded)), left);
-            let bytes: usize = stride.rows.iter().map(|(_, mail)| mail.len()).sum();
+            let bytes: usize = stride.rows.iter().map(|(_, value)| value.len()).sum();
             let cost = stride.rows.len().max(bytes / BYTES_PER_ROW).max(ROWS_PER_STRIDE);
             left = left.saturating_sub(cost);
             page.extend(stride.rows);

@@ -1,0 +1,16 @@
+# A flood of messages from one object, or by way of one, was not slowed
+
+Models listed both as what was left of [slowing senders](messages-starve-calls.md).
+
+**How it showed.** Requests that sent a hall twice what it could handle were all accepted, and their messages came ever later.
+
+**Cause.** A receiver judges by its own queue. One sender has one batch under way, so the backlog was at the sender. And a handler of messages is never refused, so a relay told nobody.
+
+**Fix.** A sender times its batches, and refuses requests that would add to a wait of over 4 s. A relay tells its senders' shards of half of that pause, so a ring of objects cannot keep one going.
+Only two batches in a row count that were full, or far slower than their distance explains. So neither a far receiver nor an outage gets a request refused.
+
+**What failed.** With 1.5 s for a slow batch, the relay learned of the flood after 10 s, and its story missed its limit. It is now 1 s, and more for a far receiver.
+
+**Cost.** Such requests now get 429, long before the limit of 100,000. So do requests to a relay whose own messages it would have passed to somebody else. A message that must wait costs one more lookup in a map, which was not timed.
+
+**Tests.** The last two stories of `message_floods.rs`, which were expected failures.
