@@ -131,6 +131,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [narrower-excuses](narrower-excuses.md) | A stricter check of the time, what it found, and why it is not in the simulator |
 | [leads](leads.md) | What came of each thing that the first testers suspected |
 | [what-no-design-prevents](what-no-design-prevents.md) | Seven arguments that a known issue has no fix, and the three that fell |
+| [second-look-at-open-losses](second-look-at-open-losses.md) | Which arguments for the open losses and wrong answers stand, and the fixes that are left to try |
 | [ci-time](ci-time.md) | Stages run side by side, in two phases |
 | [steady-tests](steady-tests.md) | Pauses find the tests that load does not |
 | [switches](switches.md) | Why each switch that is off is off |
