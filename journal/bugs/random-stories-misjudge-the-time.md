@@ -21,6 +21,6 @@ Both were faults of the simulator, and not of the nodes.
 **Fix.** A node has that range only if it has since found the time anew, has had an operator's order, or shares an ordinary shard with such a node whose time is out. Any other may only have been steered.
 Starts and shared shards are the two ways by which a jump is known to spread.
 
-**Test.** `a_jump_that_one_metro_accepted_excuses_none_in_another`.
+**Test.** `a_jump_that_one_metro_accepted_excuses_none_in_another`. The check now also catches the planted bug by which wide shards carry a jump, which it used to pass.
 
 **Cost.** None to the nodes.

@@ -21,6 +21,8 @@ A write *goes by the time* if it stores something, and either its method read th
 
 And once a pause is suspected, as when the wall clock jumps forward, no turn of any kind starts until a quorum's clocks have been read again, or for 2 s at most.
 
+The tester's script now gives the seat away after 8.4 s.
+
 | Option | Why not |
 |---|---|
 | A roll call before every turn that reads the time | It adds 2.6 ms to a near write of 3 ms. [We had stopped at that](paused-machines-leave-the-time-late.md#a-leader-takes-a-hold-as-it-resumes), though Roost's clients already bring a second clock. |

@@ -295,9 +295,14 @@ fn what_a_metro_that_is_ahead_hands_to_wide_shards_stops_no_first_write() {
 }
 
 #[test]
+#[should_panic(expected = "leads with a time")]
 fn it_would_if_wide_shards_were_like_any_other() {
     Bug::WideFellows.plant();
-    assert!(after_the_leaders_metro_jumps().0 > secs(3600));
+    after_the_leaders_metro_jumps();
+}
+
+#[test]
+fn a_hold_would_lapse_if_a_wide_shard_were_led_from_the_metro_that_jumped() {
     Bug::ForeignWideLeader.plant();
     assert_eq!(after_the_leaders_metro_jumps().1, "..");
 }
