@@ -12,8 +12,15 @@ Found by a model tester of apps, in three runs of three on real processes.
 
 **A wrong guess.** At first an enum's float variant counted inside its struct variants too, which held up a member that is only written. Two existing tests caught it.
 
-**What stays.** A list that an untagged enum's set only puts in another order still runs, since a hash set's own order can change too.
+**Where the first fix failed,** as another model tester found:
 
-**Cost.** Work whose argument is a plain enum is now read and written once more, as that with a struct already was. Not timed. A type that converts an array to a struct by hand must show that in its schema.
+- `on_leave` skipped the check, since its arguments are a client's. It is now kept if a list would be read as a struct. Such a join is refused, or its visitor could never leave.
+- Nonsense reads the same as an alias of the `#[serde(other)]` variant, so such work was kept. `#[data]` now lists those aliases.
+- A conversion from a tuple was kept if the argument had an untagged enum anywhere. Now the type must also be able to write an array at that place.
+
+**What stays.** `on_leave` gets none of the other three checks. A client may join with an unknown word, a long number or a repeat, and to keep that work would leave it present with no deploy at all. The stored text does not say how its own build read it.
+A list that an untagged enum's set only puts in another order still runs, since a hash set's own order can change too.
+
+**Cost.** Work whose argument is a plain enum is now read and written once more, as that with a struct already was. Not timed. A type that converts an array to a struct by hand must show that in its schema. A join that gives a list for a struct gets 400, and the `on_leave` of one that 0.3.0 let in is kept.
 
 **Tests.** `misread_work` in the SDK.

@@ -1,10 +1,9 @@
 //! Tells a `#[data]` type's schema what schemars leaves out of its members: their `#[serde(alias)]`es,
 //! how wide the integer keys of their maps are, and which variants hold any value.
-//! It also has each flattened option read as it was written.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use syn::{Attribute, Data, DeriveInput, Field, Meta, Type, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Field, Meta, parse_quote};
 
 /// The options with which serde does not read a member as its type does.
 const READ_OTHERWISE: &str = "skip skip_deserializing with deserialize_with";
@@ -13,6 +12,11 @@ const READ_OTHERWISE: &str = "skip skip_deserializing with deserialize_with";
 pub fn declare(item: TokenStream) -> TokenStream {
     let Ok(mut parsed) = syn::parse2::<DeriveInput>(item.clone()) else { return item };
     if let Data::Enum(it) = &mut parsed.data {
+        let others = it.variants.iter().filter(|it| it.attrs.iter().any(says_other));
+        for alias in others.flat_map(|it| &it.attrs).flat_map(aliases_in) {
+            let transform = quote!(::roost_sdk::glue::with_alias_of_other(#alias));
+            parsed.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
+        }
         let single = it.variants.iter_mut().filter(|it| it.fields.len() == 1);
         let unnamed = single.flat_map(|it| &mut it.fields).filter(|it| it.ident.is_none());
         for field in unnamed.filter(|it| may_have_keys(it)) {
@@ -21,8 +25,6 @@ pub fn declare(item: TokenStream) -> TokenStream {
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
     }
-    // serde infers no bounds for a member that a function reads.
-    let is_generic = !parsed.generics.params.is_empty();
     let fields: Vec<&mut Field> = match &mut parsed.data {
         Data::Struct(it) => it.fields.iter_mut().collect(),
         Data::Enum(it) => it.variants.iter_mut().flat_map(|it| &mut it.fields).collect(),
@@ -32,10 +34,6 @@ pub fn declare(item: TokenStream) -> TokenStream {
         for alias in Vec::from_iter(field.attrs.iter().flat_map(aliases_in)) {
             let transform = quote!(::roost_sdk::glue::with_alias(#alias));
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
-        }
-        if !is_generic && is_flattened_option(field) {
-            let reader = "::roost_sdk::glue::read_flattened_option";
-            field.attrs.push(parse_quote!(#[serde(deserialize_with = #reader)]));
         }
         if may_have_keys(field) {
             let kind = &field.ty;
@@ -56,14 +54,6 @@ fn may_have_keys(field: &Field) -> bool {
         && !has_option(field, "flatten")
 }
 
-fn is_flattened_option(field: &Field) -> bool {
-    let Type::Path(kind) = &field.ty else { return false };
-    kind.path.segments.last().is_some_and(|it| it.ident == "Option")
-        && has_option(field, "flatten")
-        && !has_option(field, READ_OTHERWISE)
-        && !has_option(field, "skip_serializing serialize_with")
-}
-
 fn has_option(field: &Field, list: &str) -> bool {
     let attributes = field.attrs.iter().filter(|it| !it.path().is_ident("doc"));
     attributes.flat_map(words_in).any(|word| is_among(list, &word))
@@ -77,6 +67,12 @@ fn words_in(code: &impl ToTokens) -> Vec<String> {
 
 fn is_among(list: &str, word: &str) -> bool {
     list.split(' ').any(|it| it == word)
+}
+
+fn says_other(attribute: &Attribute) -> bool {
+    let Meta::List(options) = &attribute.meta else { return false };
+    let is_other = |token| matches!(token, TokenTree::Ident(it) if it == "other");
+    options.path.is_ident("serde") && options.tokens.clone().into_iter().any(is_other)
 }
 
 fn aliases_in(attribute: &Attribute) -> Vec<TokenTree> {

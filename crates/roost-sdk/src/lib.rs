@@ -22,7 +22,6 @@ mod events;
 pub mod failed;
 #[doc(hidden)]
 pub mod fingerprint;
-mod flattened;
 #[doc(hidden)]
 pub mod guest;
 mod json;
@@ -70,9 +69,10 @@ pub mod glue {
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::events::NoEvents;
-    pub use crate::flattened::read_flattened_option;
     pub use crate::outcome::read_outcome;
-    pub use crate::shape::describe::{list_words_together, mark_if_any, with_alias, with_keys};
+    pub use crate::shape::describe::{
+        list_words_together, mark_if_any, with_alias, with_alias_of_other, with_keys,
+    };
     pub use crate::state::{Draft, Field, FieldType};
 }
 

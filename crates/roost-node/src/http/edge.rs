@@ -36,7 +36,7 @@ use crate::releases::Running;
 use crate::tenant::Unfinished;
 use crate::{Handle, admin};
 
-const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
+pub const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 /// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
 const BEGINS_WITHIN: Duration = Duration::from_secs(4);
 /// A route with fewer runs than this may begin one even though others have all the node's places.

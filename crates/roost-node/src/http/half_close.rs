@@ -13,8 +13,11 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
-/// Longer than a call may wait. A client that has left looks the same, and its request goes on so long.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+use super::edge;
+
+/// Longer than a call may wait. A request whose body is whole then gets a route's time too.
+/// A client that has left looks the same, and keeps its connection as long.
+const CALL_ENDS_WITHIN: Duration = Duration::from_secs(5);
 
 /// How far a connection is with its request.
 #[derive(Clone, Default)]
@@ -24,6 +27,8 @@ pub struct Progress(Arc<Mutex<Stage>>);
 pub enum Stage {
     #[default]
     Idle,
+    /// It has a body that has not been read to its end.
+    Arriving,
     Handling,
     Sending,
 }
@@ -43,11 +48,12 @@ pub struct HalfClosable<Io> {
     progress: Progress,
     /// Set once the end of the input is being kept back.
     deadline: Option<Pin<Box<Sleep>>>,
+    is_extended: bool,
 }
 
 impl<Io> HalfClosable<Io> {
     pub fn new(io: Io, progress: Progress) -> Self {
-        Self { io, progress, deadline: None }
+        Self { io, progress, deadline: None, is_extended: false }
     }
 }
 
@@ -62,7 +68,13 @@ impl<Io: AsyncRead + Unpin> AsyncRead for HalfClosable<Io> {
         if buffer.remaining() < room || self.progress.is(Stage::Idle) {
             return Poll::Ready(Ok(()));
         }
-        let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(ANSWER_WITHIN)));
+        let Self { deadline, is_extended, progress, .. } = &mut *self;
+        let deadline = deadline.get_or_insert_with(|| Box::pin(sleep(CALL_ENDS_WITHIN)));
+        ready!(deadline.as_mut().poll(cx));
+        if !*is_extended && !progress.is(Stage::Arriving) {
+            *is_extended = true;
+            deadline.set(sleep(edge::ANSWERS_WITHIN));
+        }
         deadline.as_mut().poll(cx).map(Ok)
     }
 }
@@ -101,5 +113,26 @@ impl<Io: AsyncWrite + Unpin> AsyncWrite for HalfClosable<Io> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.io).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, empty};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    async fn end_is_kept_for(stage: Stage) -> Duration {
+        let (progress, began) = (Progress::default(), Instant::now());
+        progress.set(stage);
+        assert_eq!(HalfClosable::new(empty(), progress).read(&mut [0]).await.unwrap(), 0);
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_half_close_waits_for_the_slowest_route_unless_it_cuts_a_body() {
+        assert!(end_is_kept_for(Stage::Handling).await > edge::ANSWERS_WITHIN);
+        assert_eq!(end_is_kept_for(Stage::Arriving).await, Duration::from_secs(5));
     }
 }

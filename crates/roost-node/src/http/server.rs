@@ -56,8 +56,7 @@ async fn serve_http1(
     let io = HalfClosable::new(io, progress.clone());
     let service = service_fn(move |request: Request<_>| {
         let ((head, body), progress) = (request.into_parts(), progress.clone());
-        progress.set(Stage::Handling);
-        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body))
+        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body, &progress))
             .inspect(move |_| progress.set(Stage::Sending))
             .map(Ok::<_, Infallible>)
     });

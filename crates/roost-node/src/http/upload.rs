@@ -10,6 +10,7 @@ use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
 use super::arriving::Arriving;
+use super::half_close::{Progress, Stage};
 use crate::client::budget::attach;
 use crate::client::{Account, Problem, SMALL_BODY_BYTES};
 
@@ -17,24 +18,33 @@ pub const MAX_BODY_BYTES: usize = 2 << 20;
 pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
 pub const DISCARDED_WITHIN: Duration = Duration::from_secs(5);
 
-/// `None` once there is nothing more to read.
-pub struct Upload(Option<Either<Incoming, Arriving>>);
+pub struct Upload {
+    /// `None` once there is nothing more to read.
+    body: Option<Either<Incoming, Arriving>>,
+    /// Over HTTP/1.1, this is told when the body is whole.
+    progress: Option<Progress>,
+}
 
 impl Upload {
-    pub fn over_http1(body: Incoming) -> Self {
-        Self((!body.is_end_stream()).then_some(Either::Left(body)))
+    pub fn over_http1(body: Incoming, progress: &Progress) -> Self {
+        let has_body = !body.is_end_stream();
+        progress.set(if has_body { Stage::Arriving } else { Stage::Handling });
+        Self {
+            body: has_body.then_some(Either::Left(body)),
+            progress: has_body.then(|| progress.clone()),
+        }
     }
 
     pub fn over_http2(body: Option<Arriving>) -> Self {
-        Self(body.map(Either::Right))
+        Self { body: body.map(Either::Right), progress: None }
     }
 
     pub fn is_over(&self) -> bool {
-        self.0.is_none()
+        self.body.is_none()
     }
 
     pub async fn read(&mut self, max_bytes: usize, account: &Account) -> Result<Bytes, Problem> {
-        let Some(body) = &mut self.0 else { return Ok(Bytes::new()) };
+        let Some(body) = &mut self.body else { return Ok(Bytes::new()) };
         let read = {
             let mut collecting = pin!(collect(body, max_bytes, account));
             match poll_immediate(&mut collecting).await {
@@ -45,7 +55,10 @@ impl Upload {
         };
         let bytes =
             read.map_err(|_| Problem::new(408, "slow_body", "the body did not arrive"))??;
-        self.0 = None;
+        self.body = None;
+        if let Some(progress) = self.progress.take() {
+            progress.set(Stage::Handling);
+        }
         Ok(bytes)
     }
 }
@@ -86,7 +99,7 @@ impl Drop for Upload {
     /// Closing a socket with unread bytes resets it, and the client would never see its refusal.
     /// Over HTTP/2 the stream does the discarding.
     fn drop(&mut self) {
-        if let Some(Either::Left(mut body)) = self.0.take() {
+        if let Some(Either::Left(mut body)) = self.body.take() {
             let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
             tokio::spawn(timeout(DISCARDED_WITHIN, discard));
         }

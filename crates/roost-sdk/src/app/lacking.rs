@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::App;
 use crate::runtime::StoredJson;
-use crate::shape::{Carried, Gaps};
+use crate::shape::{Author, Carried, Gaps};
 use crate::state::{Guard, Unreadable};
 
 impl App {
@@ -31,7 +31,8 @@ impl App {
             }
             StoredJson::Call { class, call } => {
                 let (_, method) = self.find(class, &call.method).ok()?;
-                Carried::find_in_call(&method.arguments, class, call, gaps, true)?.lacking_member()
+                Carried::find_in_call(&method.arguments, class, call, gaps, Author::Build)?
+                    .lacking_member()
             }
             StoredJson::Effect(effect) => {
                 let name = &effect.name[..];

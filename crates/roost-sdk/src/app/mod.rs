@@ -20,7 +20,7 @@ use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{
     self, Access, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo, MethodKind,
 };
-use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle};
+use crate::shape::{Author, Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle};
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure, limits, presence};
 
@@ -346,10 +346,10 @@ fn check_call(
     method: &MethodDefinition,
     &Invocation { id, call, caller, .. }: &Invocation<'_>,
     gaps: &Gaps,
-    is_from_a_build: bool,
+    author: Author,
 ) -> Result<(), Failure> {
     method.audience.admit(caller, id, &call.args)?;
-    match Carried::find_in_call(&method.arguments, class, call, gaps, is_from_a_build) {
+    match Carried::find_in_call(&method.arguments, class, call, gaps, author) {
         Some(Obstacle::LackingMember(path)) => Err(waiting_for(&path, caller)),
         Some(misread) => Err(misread.failure()),
         None => Ok(()),
@@ -407,8 +407,8 @@ fn run_special(
             let hook = class.methods.iter().find(|it| it.name == call.method);
             let hook = hook.ok_or(Failure::NoSuchMethod)?;
             let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
-            // Even as a visitor leaves, its arguments are as its client wrote them.
-            check_call(name, hook, &invocation, gaps, false)?;
+            // A join is checked as its leaving will be, so nobody enters who could not leave.
+            check_call(name, hook, &invocation, gaps, Author::Visitor)?;
             run_method(name, hook, &invocation, draft).map(|_| hook.kind)
         }),
     }
@@ -421,7 +421,8 @@ fn run_turn(
     gaps: &Arc<Gaps>,
 ) -> Result<Completion, Failure> {
     let caller = invocation.caller;
-    check_call(name, method, invocation, gaps, is_work(caller))?;
+    let author = if is_work(caller) { Author::Build } else { Author::Client };
+    check_call(name, method, invocation, gaps, author)?;
     let guard = Guard::new(Arc::clone(gaps), name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     let has_migrated = match invocation.schema {

@@ -16,6 +16,15 @@ pub struct Carried {
     pub(super) is_declared: bool,
 }
 
+/// Who wrote a value.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Author {
+    Build,
+    Client,
+    /// A client, whose text is stored until it leaves, perhaps under another build.
+    Visitor,
+}
+
 /// Why a value must wait for another build. Each has a path.
 pub(crate) enum Obstacle {
     LackingMember(String),
@@ -56,11 +65,12 @@ impl Carried {
         class: &str,
         call: &Call,
         gaps: &Gaps,
-        is_from_a_build: bool,
+        author: Author,
     ) -> Option<Obstacle> {
         let json = call.args.trim_ascii();
-        let may_misread = || is_from_a_build && arguments().iter().any(|it| it.views.may_misread);
-        if !is_from_a_build && gaps.anywhere().is_empty()
+        let may_misread =
+            || author != Author::Client && arguments().iter().any(|it| it.views.may_misread);
+        if author == Author::Client && gaps.anywhere().is_empty()
             || !json.get(1..)?.contains(&b'{') && !may_misread()
         {
             return None;
@@ -71,12 +81,12 @@ impl Carried {
                 value = text::members(value)?.into_iter().find(|(name, _)| name == "Ok")?.1;
             }
             let work = || method_path(class, &call.method);
-            argument.find(work, value.as_bytes(), gaps, is_from_a_build)
+            argument.find(work, value.as_bytes(), gaps, author)
         })
     }
 
     pub(crate) fn find_in_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Option<Obstacle> {
-        self.find(|| effect_path(name), json, gaps, true)
+        self.find(|| effect_path(name), json, gaps, Author::Build)
     }
 
     /// Fails if the effect must wait.
@@ -92,21 +102,26 @@ impl Carried {
         work: impl Fn() -> String,
         json: &[u8],
         gaps: &Gaps,
-        is_from_a_build: bool,
+        author: Author,
     ) -> Option<Obstacle> {
-        if !is_from_a_build {
-            let path = gaps.anywhere().find_read_by(json, &self.views)?;
-            return Some(Obstacle::LackingMember(path.into()));
-        }
-        if self.views.may_misread && self.views.keeps(json) {
-            return None;
-        }
         let within = || match self.name {
             "" => work(),
             name => format!("{}.{name}", work()),
         };
-        let lacking = self.find_lacking(&work, within, json, gaps).map(Obstacle::LackingMember);
-        lacking.or_else(|| self.views.misreads(json).then(|| Obstacle::Misread(within())))
+        let lacking = match author {
+            Author::Build if self.views.may_misread && self.views.keeps(json) => return None,
+            Author::Build => self.find_lacking(&work, within, json, gaps),
+            _ if gaps.anywhere().is_empty() => None,
+            _ => gaps.anywhere().find_read_by(json, &self.views).map(String::from),
+        };
+        let is_misread = || match author {
+            Author::Build => self.views.misreads(json, author),
+            Author::Visitor => json.contains(&b'[') && self.views.misreads(json, author),
+            Author::Client => false,
+        };
+        lacking
+            .map(Obstacle::LackingMember)
+            .or_else(|| is_misread().then(|| Obstacle::Misread(within())))
     }
 
     fn find_lacking(

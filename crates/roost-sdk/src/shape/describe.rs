@@ -4,7 +4,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use super::schema::{list_words_together, mark_if_any, with_alias, with_keys};
+pub use super::schema::{
+    list_words_together, mark_if_any, with_alias, with_alias_of_other, with_keys,
+};
 
 /// A cell, a table or a list.
 pub trait Stored {

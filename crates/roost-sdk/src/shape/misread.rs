@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::ignored::{Rewrite, with_part_replaced};
 use super::variants::are_equal_numbers;
-use super::{Place, Shape, Views, text};
+use super::{Author, Place, Shape, Views, text};
 
 /// No variant has this name.
 const NO_WORD: &str = r#""\u0000""#;
@@ -17,12 +17,14 @@ const NO_WORD: &str = r#""\u0000""#;
 const MAX_PROOFS: usize = 64;
 
 impl Views {
-    pub(super) fn misreads(&self, json: &[u8]) -> bool {
+    pub(super) fn misreads(&self, json: &[u8], author: Author) -> bool {
         let search = || {
             let (whole, rewrite) = (str::from_utf8(json).ok()?, self.rewrite?);
             let rewritten = &rewrite(whole)?;
-            let mut search = Search { views: self, whole, rewrite, rewritten, tried: Vec::new() };
-            Some(search.is_changed(&Place::at_root(self.shape()), whole, rewritten))
+            let mut search =
+                Search { views: self, author, whole, rewrite, rewritten, tried: Vec::new() };
+            let places = [self.shape(), &self.written].map(Place::at_root);
+            Some(search.is_changed(&places, whole, rewritten))
         };
         self.may_misread && search() == Some(true)
     }
@@ -30,6 +32,7 @@ impl Views {
 
 struct Search<'a> {
     views: &'a Views,
+    author: Author,
     whole: &'a str,
     rewrite: Rewrite,
     rewritten: &'a str,
@@ -38,24 +41,29 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    /// `given` is a slice of the whole text, and `kept` is what has become of it.
-    fn is_changed(&mut self, place: &Place, given: &'a str, kept: &str) -> bool {
+    /// `given` is a slice of the whole text, and `kept` is what has become of it. The places are in what the
+    /// type reads, and in what it writes.
+    fn is_changed(&mut self, places: &[Place; 2], given: &'a str, kept: &str) -> bool {
         if given == kept {
             return false;
         }
-        let is_untagged = self.views.may_confuse_variants;
+        let [place, written] = places;
+        // A visitor's own build may have read its unknown word, long number or repeat just so.
+        let is_from_a_build = self.author == Author::Build;
+        let is_untagged = is_from_a_build && self.views.may_confuse_variants;
         if let Some(given) = text::members(given) {
             let kept = BTreeMap::from_iter(text::members(kept).unwrap_or_default());
-            let place = place.of_any_object();
+            let places = places.each_ref().map(Place::of_any_object);
             return given.into_iter().any(|(name, given)| {
-                kept.get(&name).is_some_and(|it| self.is_changed(&place.member(&name), given, it))
+                let places = places.each_ref().map(|it| it.member(&name));
+                kept.get(&name).is_some_and(|it| self.is_changed(&places, given, it))
             });
         }
         if let Some(given) = text::items(given) {
             let Some(kept) = text::items(kept) else {
                 return place.may_be(|it| matches!(it, Shape::Struct(_)))
                     && kept.starts_with('{')
-                    && !self.converts_arrays(place);
+                    && !self.converts_arrays(place, written);
             };
             if given.len() != kept.len() {
                 return is_untagged
@@ -63,13 +71,15 @@ impl<'a> Search<'a> {
             }
             // A hash set may have been written in another order.
             return sorted(&given) != sorted(&kept)
-                && given
-                    .iter()
-                    .zip(kept)
-                    .any(|(it, kept)| self.is_changed(&place.item(), it, kept));
+                && given.iter().zip(kept).enumerate().any(|(nth, (given, kept))| {
+                    self.is_changed(&places.each_ref().map(|it| it.item_at(nth)), given, kept)
+                });
         }
         if given.starts_with('"') {
-            return place.may_be(|it| matches!(it, Shape::Word(_))) && self.is_unknown(given);
+            return is_from_a_build
+                && place.may_be(|it| matches!(it, Shape::Word(_)))
+                && self.is_unknown(given)
+                && !self.views.read_schema.has_alias_of_other(given, kept);
         }
         let is_float =
             |it: &Shape| matches!(it, Shape::Number(it) if it == "double" || it == "float");
@@ -80,9 +90,10 @@ impl<'a> Search<'a> {
     }
 
     /// An untagged enum that is only read is how a type takes an old form beside its new one.
-    fn converts_arrays(&self, place: &Place) -> bool {
-        place.may_be(|it| matches!(it, Shape::List { .. } | Shape::Tuple(_) | Shape::Any))
-            && !self.views.written.has(&Shape::is_untagged)
+    fn converts_arrays(&self, read: &Place, written: &Place) -> bool {
+        let is_array = |it: &Shape| matches!(it, Shape::List { .. } | Shape::Tuple(_) | Shape::Any);
+        read.may_be(is_array)
+            && !(written.may_be(is_array) && self.views.written.has(&Shape::is_untagged))
     }
 
     /// Whether any other word would be read as the same.

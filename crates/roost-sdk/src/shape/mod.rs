@@ -38,7 +38,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::Carried;
-pub(crate) use self::carried::Obstacle;
+pub(crate) use self::carried::{Author, Obstacle};
 pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;

@@ -38,6 +38,16 @@ impl<'a> Place<'a> {
         }))
     }
 
+    /// As [`Self::item`], but of a tuple only the one at that position.
+    pub(super) fn item_at(&self, position: usize) -> Self {
+        self.with(self.candidates.iter().filter_map(|&shape| match shape {
+            Shape::List { item, .. } => Some(&**item),
+            Shape::Tuple(items) => items.get(position),
+            Shape::Any | Shape::Unknown => Some(shape),
+            _ => None,
+        }))
+    }
+
     /// Leaves the candidates that could read an object, given the text of the object's member of each
     /// name, if that is a string.
     fn of_object(&self, member: impl Fn(&str) -> Option<Option<String>>) -> Self {

@@ -21,6 +21,9 @@ const ANY: &str = "x-any";
 /// In detail, the keyword that lists a member's aliases.
 pub const ALIASES: &str = "x-aliases";
 
+/// In detail, the keyword that lists the aliases of an enum's `#[serde(other)]` variant.
+const ALIASES_OF_OTHER: &str = "x-aliases-of-other";
+
 /// In detail, the keyword that says what the keys of each map in a member are.
 const KEYS: &str = "x-keys";
 
@@ -73,6 +76,14 @@ impl TypeSchema {
             .read(&self.root)
     }
 
+    /// Whether an enum with that variant has the word as an alias of its `#[serde(other)]`. Both are JSON.
+    pub fn has_alias_of_other(&self, word: &str, variant: &str) -> bool {
+        let Ok(word) = serde_json::from_str(word) else { return false };
+        self.definitions.values().any(|it| {
+            items(&it[ALIASES_OF_OTHER]).contains(&word) && it.to_string().contains(variant)
+        })
+    }
+
     /// With its name.
     pub fn definition(&self, reference: &str) -> Option<(&String, &Value)> {
         let name = reference.rsplit('/').next().unwrap_or_default();
@@ -100,10 +111,19 @@ pub fn list_words_together(schema: &mut Schema) {
 
 /// `#[data]` applies this to a member for each of its aliases, which schemars leaves out.
 pub fn with_alias(alias: &'static str) -> impl FnMut(&mut Schema) {
+    listing_under(ALIASES, alias)
+}
+
+/// `#[data]` applies this to an enum for each alias of its `#[serde(other)]` variant.
+pub fn with_alias_of_other(alias: &'static str) -> impl FnMut(&mut Schema) {
+    listing_under(ALIASES_OF_OTHER, alias)
+}
+
+fn listing_under(keyword: &'static str, alias: &'static str) -> impl FnMut(&mut Schema) {
     move |schema| {
         if IS_IN_DETAIL.get() {
-            let known = schema.get(ALIASES).map_or(&[][..], items);
-            schema.insert(ALIASES.into(), [known, &[alias.into()]].concat().into());
+            let known = schema.get(keyword).map_or(&[][..], items);
+            schema.insert(keyword.into(), [known, &[alias.into()]].concat().into());
         }
     }
 }

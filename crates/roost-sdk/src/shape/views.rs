@@ -18,7 +18,7 @@ use crate::ordered::comparable;
 type Keeps = dyn Fn(&str) -> bool + Send + Sync;
 
 pub struct Views {
-    read_schema: TypeSchema,
+    pub(super) read_schema: TypeSchema,
     written_schema: TypeSchema,
     read: Shape,
     /// A member is required here if it is never left out.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
+use roost_sdk::runtime::Call;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, State, Turn, class, data};
 
@@ -127,4 +128,117 @@ fn the_tag_of_a_struct_holds_no_work_up() {
 
     let hold = format!(r#"{{"seats":{:?}}}"#, Vec::from_iter(0..50));
     assert_eq!(ring(clock!(Hold), clock!(Hold), &hold).err(), None);
+}
+
+#[test]
+fn an_alias_of_the_variant_for_other_words_holds_no_work_up() {
+    #[data]
+    enum Verdict {
+        Settled,
+        #[serde(other, alias = "Declined")]
+        Refused,
+    }
+
+    assert_eq!(ring(clock!(Payment), clock!(Verdict), r#""Declined""#).unwrap(), "Refused");
+    assert!(ring(clock!(Payment), clock!(Verdict), r#""Paid""#).is_err());
+}
+
+#[test]
+fn a_tuple_is_converted_beside_an_untagged_enum() {
+    #[data]
+    #[serde(from = "AnySeat")]
+    struct Seat {
+        row: u32,
+        number: u32,
+    }
+
+    #[data]
+    #[serde(untagged)]
+    enum AnySeat {
+        Old(u32, u32),
+        New { row: u32, number: u32 },
+    }
+
+    impl From<AnySeat> for Seat {
+        fn from((AnySeat::Old(row, number) | AnySeat::New { row, number }): AnySeat) -> Self {
+            Self { row, number }
+        }
+    }
+
+    #[data]
+    #[serde(untagged)]
+    enum Seats {
+        Span(Span),
+        List(Vec<u32>),
+    }
+
+    let rung = ring(clock!(((u32, u32), Loose)), clock!((Seat, Loose)), "[[3,12],[5]]");
+    assert_eq!(rung.unwrap(), "(Seat { row: 3, number: 12 }, Set({5}))");
+    assert!(ring(clock!(Vec<u32>), clock!(Seats), "[7,40]").is_err());
+}
+
+/// An app whose visitors join with that type.
+macro_rules! room {
+    ($kind:ty) => {{
+        #[derive(State)]
+        struct Room {
+            last: Cell<String>,
+        }
+
+        #[class]
+        impl Room {
+            #[roost(on_leave = left)]
+            pub fn join(&mut self, about: $kind) {
+                self.last.set(&format!("joined with {about:?}"));
+            }
+
+            #[roost(internal)]
+            fn left(&mut self, about: $kind) {
+                self.last.set(&format!("{about:?}"));
+            }
+
+            pub fn last(&self) -> String {
+                self.last.get()
+            }
+        }
+
+        App::new().with_class::<Room>()
+    }};
+}
+
+fn join(about: &str) -> Call {
+    Call { method: "join".into(), args: format!(r#"{{"about":{about}}}"#).into() }
+}
+
+/// What the second build's `on_leave` has run with, or else why it is kept.
+fn leave(first: App, second: App, about: &str) -> Result<String, String> {
+    let world = World::new(first);
+    let visit = world.attend_in("room", "r", &join(about)).unwrap();
+    world.deploy(second);
+    visit.leave();
+    match world.failed().pop() {
+        Some(work) => Err(work.error),
+        None => Ok(world.call_json("room", "r", "last", "{}").unwrap().replace('"', "")),
+    }
+}
+
+#[test]
+fn a_visitors_list_is_not_read_as_a_struct() {
+    let kept = leave(room!(Vec<u32>), room!(Span), "[7,40]").unwrap_err();
+    assert!(kept.contains("would read `room.left().about` as another value"), "{kept}");
+    let world = World::new(room!(Span));
+    assert!(world.attend_in("room", "r", &join("[7,40]")).is_err(), "it could never leave");
+}
+
+#[test]
+fn a_visitor_that_joined_with_an_unknown_word_or_a_repeat_leaves() {
+    assert_eq!(leave(room!(Renamed), room!(Renamed), r#""Paid""#).unwrap(), "Declined");
+    assert_eq!(leave(room!(Loose), room!(Loose), "[5,5]").unwrap(), "Set({5})");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_visitors_word_is_not_read_as_another() {
+    let left = leave(room!(Payment), room!(Renamed), r#""Paid""#);
+    assert_ne!(left, Ok("Declined".into()), "KNOWN BUG");
 }

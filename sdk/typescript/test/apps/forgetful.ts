@@ -27,6 +27,25 @@ class Desk {
       return order?.seats ? order : undefined;
     });
   });
+  release = write({}, () => {
+    this.order.update((order) => {
+      switch (order?.seats) {
+        case undefined:
+          throw new Error("there is no order");
+        default:
+          return order && order.seats > 1 ? { seats: order.seats - 1 } : undefined;
+      }
+    });
+  });
+  drop = write({}, () => {
+    this.order.update((order) => {
+      if (!order || order.seats === 1) return;
+      return { seats: order.seats - 1 };
+    });
+  });
+  pick = write({}, () => {
+    this.order.update((order) => [order].find((it) => it?.seats !== 1));
+  });
 }
 
 class Hall {
@@ -34,9 +53,11 @@ class Hall {
   #sold = new Set<string>();
   #rows = { a: [0, 0] };
   #scratch: number[] = [];
+  #buyers: Record<string, string> = {};
 
   buy = write({}, () => this.#sold.add("A1").size);
   hold = write({}, () => this.#rows.a.fill(1));
+  name = write({}, () => Object.assign(this.#buyers, { A1: "Ann" }));
   open = write({}, () => ++Hall.#opened);
   count = write({}, () => {
     this.#scratch.push(this.#rows.a.length);
@@ -44,4 +65,20 @@ class Hall {
   });
 }
 
-export default app({ classes: { desk: Desk, hall: Hall } });
+let hasLoaded = false;
+
+function refuseAfterLoading(prices: object): string[] {
+  if (hasLoaded) throw new Error("a constant was walked");
+  return Object.keys(prices);
+}
+
+class Till {
+  #prices = new Proxy<{ stalls: number }>({ stalls: 40 }, { ownKeys: refuseAfterLoading });
+
+  price = write({}, () => {
+    hasLoaded = true;
+    return this.#prices.stalls;
+  });
+}
+
+export default app({ classes: { desk: Desk, hall: Hall, till: Till } });
