@@ -40,7 +40,7 @@ An argument **stands** if the only safe behaviour would break plain use. It **fa
 | [A second charge at a server that cannot list](bugs/unlisted-halls-charge-twice.md) | Stands for an operator's false word. Falls for a hall made before `finish-upgrade`, if this release ran the import | Refuse a whole import until the upgrade is finished. A new cluster would never meet that refusal |
 | [Other apps get new effect keys](payments-across-a-restore.md) | Stands | None |
 | [A copy refunds its live original's sales](bugs/lost-charges-wait-for-an-audit.md) | Falls | [Ask the operator](#one-word-after-a-restore) |
-| [Lost charges stand in a hall that sells no more](bugs/lost-charges-wait-for-an-audit.md) | Falls | [The same](#one-word-after-a-restore) |
+| [Lost charges stand until an audit](bugs/lost-charges-wait-for-an-audit.md) | Stands for an audit that starts by itself, of which a real attempt failed. Falls if the shop waits | [The same](#one-word-after-a-restore) |
 | [A newer export has refunded seats](bugs/restored-twice-charged-twice.md#a-newer-export-after-a-successor-has-run) | Stands for mending them, and not for naming them late | List the charges at the import, and refund nothing. That is safe in a rehearsal too |
 | [A continuous backup tears a client's writes](bugs/continuous-cut-tears-a-client.md) | Stands only for the backup's reader. There is no attempt | Its file names one: gateways carry the stamp |
 | [A list from a hash table](bugs/effect-key-changes-with-map-order.md), and [messages in its order](bugs/hashmap-order-changes-keys-through-messages.md) | Real attempts failed for messages, but the argument [has fallen before](what-no-design-prevents.md#messages-in-a-hashmaps-order) | Seed a turn's tables from its lineage. A thread for each turn cost 35 to 150 µs there |
