@@ -26,7 +26,7 @@ Its audit refunds only its own hall's charges. A hall records what each payment 
 **What stays.** Refunded seats stay sold, and are not named if the server leaves refunded charges out. A buyer who never returns is refunded only by an audit. Starting one at a restore was not built: a rehearsal beside a live original sees
 just what a true successor sees, and would refund every sale since the export. Each has a `known_bug_` story in `lost_charges.rs`.
 A copy that is restored beside its live original still refunds the original's charge for the same order, for the same reason.
-Later fixes [hold more halls](unlisted-halls-charge-twice.md), and [start the audit](lost-charges-wait-for-an-audit.md).
+A later fix [holds more halls](unlisted-halls-charge-twice.md). One that [started the audit](lost-charges-wait-for-an-audit.md) was undone.
 
 **Tests.** `a_checkout_is_held_after_each_restore_if_the_payment_server_cannot_list_its_charges`, `an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone`, `an_audit_names_the_sold_seats_whose_charge_was_refunded`,
 and `a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once` on real processes.

@@ -14,7 +14,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roost_sdk::limits::is_valid_id;
 use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
 use super::references::name_of;
@@ -171,13 +170,6 @@ impl PaymentAudit {
     }
 
     #[roost(internal)]
-    fn start_for_sale(&mut self, turn: &mut Turn<Self>, sale: String) {
-        self.forget_findings(BTreeSet::new());
-        self.expects_list.set(&true);
-        self.begin(turn, label::of_sale(turn.tenant(), &sale), 0, false);
-    }
-
-    #[roost(internal)]
     fn list(&mut self, turn: &mut Turn<Self>) {
         let Some(Progress { listing: Some(listing), .. }) = self.progress.get() else { return };
         if turn.is_upgraded_to_0_4() {
@@ -300,13 +292,6 @@ pub(crate) fn audit_searched_order<C>(turn: &mut Turn<C>, label: &str, has_liste
         }
         false => audit_order(turn, label),
     }
-}
-
-/// Has the hall's lost charges refunded, by an audit whose id an operator can tell from the sale's.
-pub(super) fn audit_restored_hall(turn: &mut Turn<SeatMap>) {
-    let named = format!("restored-{}", turn.id());
-    let id = if is_valid_id(&named) { &named } else { turn.id() };
-    turn.send(id, PaymentAudit::CALL.start_for_sale(turn.id()));
 }
 
 impl Progress {

@@ -7,7 +7,6 @@ use roost_sdk::limits::RESTORE_GAP;
 use roost_sdk::{Class, Turn, data};
 
 use super::SeatMap;
-use super::audit::audit_restored_hall;
 use super::ledger::{NEW_HALLS, PaymentLedger};
 use super::references::present_life;
 
@@ -77,21 +76,6 @@ impl SeatMap {
         {
             self.has_vouched.set(&true);
             vouch_for_new_halls(turn);
-        }
-    }
-
-    /// A restored hall that takes money is no rehearsal: it sells the seats of its lost orders again,
-    /// so their buyers are owed a refund. One that first gives seats away is being mended by hand.
-    pub(super) fn note_sale(&mut self, turn: &mut Turn<Self>, is_paid: bool) {
-        if (is_paid && !turn.is_upgraded_to_0_4()) || !self.has_unsettled_restore(turn) {
-            return;
-        }
-        let life = Some(present_life(turn));
-        if self.selling_life.get() != life {
-            self.selling_life.set(&life);
-            if is_paid {
-                audit_restored_hall(turn);
-            }
         }
     }
 }

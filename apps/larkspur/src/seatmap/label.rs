@@ -12,7 +12,7 @@ pub fn of_tenant(tenant: &str) -> String {
 }
 
 /// The start of all of a sale's labels, and of no other sale's.
-pub fn of_sale(tenant: &str, sale: &str) -> String {
+fn of_sale(tenant: &str, sale: &str) -> String {
     of_tenant(tenant) + &Serializer::new(String::new()).append_pair("sale", sale).finish() + "&"
 }
 

@@ -80,8 +80,6 @@ pub struct SeatMap {
     paid: Table<String, Seats>,
     /// The life in which an operator has said that no lost charge stands.
     settled_life: Cell<Option<u64>>,
-    /// The last restored life in which it has sold a seat.
-    selling_life: Cell<Option<u64>>,
     /// It was made after a whole import, and after the upgrade from release 0.3.
     follows_import: Cell<bool>,
     /// It has told the shop that no restore has lost a hall.
@@ -214,7 +212,6 @@ impl SeatMap {
 
     /// Sells seats that the buyer holds. It takes no payment, so users buy through a checkout.
     pub fn buy(&mut self, turn: &mut Turn<Self>, buyer: String, seats: Seats) -> Result<()> {
-        self.note_sale(turn, false);
         let sold = Claim::Sold { buyer: buyer.clone() };
         self.change(turn, &seats, Some(sold), held_by(&buyer, turn.now()))
     }
@@ -402,7 +399,6 @@ impl SeatMap {
         seats: Seats,
     ) -> Result<()> {
         let life = self.take_life_of_lock(&order);
-        self.note_sale(turn, life.is_some());
         let is_restored = life.is_some_and(|it| it != present_life(turn));
         if let Some(life) = life.filter(|_| turn.is_upgraded_to_0_4()) {
             self.record_sale(life, view::checkout_of(&order), &seats);

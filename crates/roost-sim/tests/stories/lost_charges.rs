@@ -174,28 +174,13 @@ fn sell_to_bo(sim: &mut Sim, seat: u64) {
 }
 
 #[test]
-fn a_restored_hall_that_sells_again_refunds_a_buyer_who_never_returns_unless_it_was_mended() {
-    let by_hand = ("buy", json!({"buyer": "ada", "seats": [0]}));
-    for mending in [None, Some(by_hand), Some(("resume_payments", json!({})))] {
-        let mut sim = Way::Listed.open_sale(2);
-        let backup = sim.export();
-        buy(&mut sim);
-        let mut sim = Way::Listed.restore(sim, &backup);
-        let gateway = sim.node("nyc4");
-        if let Some((method, args)) = mending.clone() {
-            write(&mut sim, gateway, &hall(), method, args);
-        }
-        sell_to_bo(&mut sim, 1);
-        assert_eq!(sim.payments().standing_charges(order().id()), usize::from(mending.is_some()));
-    }
-}
-
-#[test]
-fn a_restored_hall_that_sells_again_names_its_unpaid_seats() {
-    let mut sim = restored_from_a_newer_export();
-    sell_to_bo(&mut sim, 1);
-    let (gateway, audit) = (sim.node("nyc4"), object_key("payment_audit", "restored-gig"));
-    assert_eq!(read(&mut sim, gateway, &audit, "status", json!({})), json!({"stage": "unpaid"}));
+fn a_trial_purchase_in_a_restored_copy_refunds_no_other_order_of_its_original() {
+    let mut sim = Way::Listed.open_sale(2);
+    let backup = sim.export();
+    buy(&mut sim);
+    let mut copy = Way::Listed.restore(sim, &backup);
+    sell_to_bo(&mut copy, 1);
+    assert_eq!(copy.payments().standing_charges(order().id()), 1);
 }
 
 // The original hears nothing of its copy, so its seat stays sold.

@@ -597,9 +597,8 @@ fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_boug
 
         let mut sim = way.restore(sim, &backup);
         check_out(&mut sim);
-        // The five others were not sent again, so only the audit of the hall can refund them.
-        let others = if let Way::Listed = way { 0 } else { 5 };
-        assert_eq!(seats_and_charges(&mut sim), (json!(1), others + 1));
+        // The five others were not sent again, so their charges stand.
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
     }
 }
 
