@@ -508,7 +508,7 @@ impl Host {
             (None, Ending::Refusal(refusal)) => Turned::Answered(Err(*refusal)),
             (None, _) => Turned::Answered(Ok(completion.result)),
         };
-        if completion.changes != Changes::default() {
+        if !completion.changes.is_empty() || completion.changes.only_migrates {
             let spins = match occasion {
                 Occasion::Timer(name) => (completion.changes.only_repeats(name, call))
                     .filter(|&at| at <= self.now)
