@@ -7,7 +7,7 @@ use roost_core::route::{LinkHealth, LinkState};
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Name;
-use super::ledger::SYSTEM_TENANT;
+use crate::config::SYSTEM_TENANT;
 use crate::{Handle, clock};
 
 /// Rates come from two readings this far apart, so a node keeps no history for them.

@@ -7,10 +7,9 @@ use roost_core::request::Operation;
 use roost_sdk::{Cell, Class, Refusal, State, Timestamp, Turn, class};
 use serde_json::json;
 
-use super::ledger::SYSTEM_TENANT;
 use crate::Handle;
 use crate::client::{Problem, parse};
-use crate::config::AppChange;
+use crate::config::{AppChange, SYSTEM_TENANT};
 
 /// Every node keeps every change.
 pub const MAX_CHANGE_BYTES: usize = 1 << 20;

@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::{Name, inspect};
 use super::cuts::Packed;
-use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
 use crate::client::{Problem, Response, json};
+use crate::config::SYSTEM_TENANT;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;

@@ -10,8 +10,8 @@ use roost_core::request::Operation;
 use roost_core::storage::ShardView;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::SYSTEM_TENANT;
 use crate::client::Problem;
+use crate::config::SYSTEM_TENANT;
 use crate::{Handle, clock};
 
 /// The node does nothing else while it reads a page.

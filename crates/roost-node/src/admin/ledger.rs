@@ -15,10 +15,8 @@ use tokio::time::timeout;
 
 use crate::Handle;
 use crate::client::Problem;
-use crate::config::{ClusterConfig, ConfigChange, Layout};
+use crate::config::{ClusterConfig, ConfigChange, Layout, SYSTEM_TENANT};
 
-/// No tenant's name starts with an underscore.
-pub const SYSTEM_TENANT: &str = "_roost";
 pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
 /// Two syncs that each all but hang. A command then has time left to try other nodes.
 const SAVES_WITHIN: Duration = Duration::from_secs(5);

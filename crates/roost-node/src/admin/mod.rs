@@ -51,13 +51,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::after_crash::until_ready_to_restart;
 pub use self::fences::{FenceOrder, FencePlan};
-pub(crate) use self::ledger::SYSTEM_TENANT;
 pub use self::ledger::{ErasureNote, INVITATION_LIFE};
 pub use self::reach::REACH_TIMEOUT;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::client::{Methods, Problem, Response, json, parse};
-use crate::config::{ClusterConfig, ConfigChange, check_new_key};
+use crate::config::{ClusterConfig, ConfigChange, SYSTEM_TENANT, check_new_key};
 
 const ADDRESSEE: &str = "node=";
 
@@ -161,7 +160,7 @@ pub(crate) async fn serve(
             json(&shipping::check(parse(body)?).await?)
         }
         "/v1/admin/backup/secret" if methods.take(Method::PUT) => {
-            json(&secrets::set(node, ledger::SYSTEM_TENANT, parse(body)?).await?)
+            json(&secrets::set(node, SYSTEM_TENANT, parse(body)?).await?)
         }
         "/v1/admin/backup/erasure" if methods.take(Method::PUT) => {
             json(&ledger::note_erasure(node, parse(body)?).await?)

@@ -10,8 +10,9 @@ use roost_sdk::Class;
 use tokio::time::timeout;
 
 use super::catalog::inspect;
-use super::ledger::{Ledger, SYSTEM_TENANT};
+use super::ledger::Ledger;
 use crate::Handle;
+use crate::config::SYSTEM_TENANT;
 
 /// Time for a new link and a detour, and less than a gateway waits.
 pub const REACH_TIMEOUT: Duration = Duration::from_millis(3500);

@@ -18,9 +18,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::call_own_object;
-use super::ledger::{self, SYSTEM_TENANT};
+use super::ledger;
 use crate::client::Problem;
-use crate::config::{FileHash, TenantApp};
+use crate::config::{FileHash, SYSTEM_TENANT, TenantApp};
 use crate::{Handle, clock};
 
 pub const MAX_FILE_BYTES: usize = 12 << 20;

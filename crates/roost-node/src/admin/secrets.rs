@@ -14,9 +14,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::ledger::SYSTEM_TENANT;
 use crate::Handle;
 use crate::client::Problem;
+use crate::config::SYSTEM_TENANT;
 use crate::tenant::KnownSecrets;
 
 const MAX_SECRETS: usize = 128;

@@ -19,13 +19,12 @@ use roost_core::storage::ShardView;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::ledger::SYSTEM_TENANT;
 use super::shipping_shard::{Destination, runner_of, ship_while_leading};
 use crate::Handle;
 use crate::backup_progress::{self, led_shards};
 pub use crate::backup_progress::{Report, ShardReport};
 use crate::client::Problem;
-use crate::config::{BackupPlan, BackupRun};
+use crate::config::{BackupPlan, BackupRun, SYSTEM_TENANT};
 use crate::process::side_thread;
 
 const LOOK_FOR_SHARDS_EVERY: Duration = Duration::from_millis(500);

@@ -26,6 +26,8 @@ use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, fil
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
+/// No tenant's name starts with an underscore.
+pub const SYSTEM_TENANT: &str = "_roost";
 /// The name that Roost goes by in a token's `aud`, unless the token's key gives it another.
 pub const DEFAULT_AUDIENCE: &str = "roost";
 

@@ -32,7 +32,7 @@ pub use backup::{BackupChange, BackupPlan, BackupRun, OtherStore};
 pub use class_names::{Claim, ClassNames};
 pub use cluster::{
     Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,
-    Quota, TokenKey,
+    Quota, SYSTEM_TENANT, TokenKey,
 };
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};

@@ -16,8 +16,8 @@ use roost_sdk::shape::ClassShape;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use crate::admin::SYSTEM_TENANT;
 use crate::admin::fields::Fields;
+use crate::config::SYSTEM_TENANT;
 use crate::config::{ClusterConfig, files};
 
 /// In the data folder. Only an operator deletes it.
