@@ -182,6 +182,12 @@ async fn a_node_that_never_joined_is_removed_while_a_metro_is_down() {
     let address = cluster.free_address();
     put(&cluster.client(LONDON[0]), "plain", 1).await;
     cluster.roost(&["add", "lon1", &address]).await.ok();
+    // Its join token holds a certificate, and New York has yet to hear that this is void.
+    let exposure = cluster.roost(&["remove", "lon1-1"]).await.error();
+    assert!(exposure.contains("the fence of lon1-1 is recorded, but"), "{exposure}");
+    assert!(exposure.contains(&format!("hear of it: {}.", NYC.join(" "))), "{exposure}");
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
     cluster.roost(&["remove", "lon1-1"]).await.ok();
 }
 

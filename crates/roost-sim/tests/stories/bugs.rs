@@ -368,7 +368,7 @@ fn a_proof_that_overlooks_a_commit() {
 /// Some seed must fail with the bug, for a reason that fits it, and pass without it. Any change of the
 /// core gives each seed another story, so seeds that fail for other reasons are passed over.
 #[track_caller]
-fn assert_found_unaided(
+pub fn assert_found_unaided(
     bug: Bug,
     seeds: u64,
     story: fn(Seed) -> Tally,

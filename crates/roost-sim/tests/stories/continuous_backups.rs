@@ -16,6 +16,8 @@ use roost_sim::{
     run_seeds, secs,
 };
 
+use crate::bugs::assert_found_unaided;
+
 pub fn put(sim: &mut Sim, value: impl std::fmt::Display) {
     let call = Call { method: "put".into(), args: format!(r#"{{"value":{value}}}"#).into() };
     let request = plain_request(&object_key("register", "r"), Operation::Write(call));
@@ -61,12 +63,8 @@ fn every_time_in_a_backup_is_the_cluster_as_it_was() {
 
 #[test]
 fn restores_to_random_times_find_bugs_in_the_stamps() {
-    let story = |seed| {
-        Bug::UnheededStamp.plant();
-        run_past_restore(seed)
-    };
-    let found = run_seeds(0..30, 1, 1, story).failures;
-    assert!(found.iter().any(|(_, why)| why.contains("is not one state")), "{found:?}");
+    let fits = |why: &str| why.contains("is not one state");
+    assert_found_unaided(Bug::UnheededStamp, 30, run_past_restore, fits);
 }
 
 #[test]
