@@ -11,10 +11,11 @@ A model tester of the clients found it, in Rust and TypeScript apps.
 | Leave nulls out of a handler's call | A repeat would then differ from what 0.3.0 stored |
 | Compare no arguments for a route's key | A key that is reused for another seat would get the first seat's answer |
 | Count no null member, at any depth | In a map or in plain JSON, a null entry is data |
-| **Count no null argument** | Built. Only a TypeScript argument that is optional and also has a default means something else if it is absent. A key that is wrongly reused for those two calls gets the first answer |
+| Count no null argument | Built and undone. We thought that a method could not tell one from an absent one. A model tester showed eight pairs of calls that differ so, each of which got the other's answer. And a new argument with a default was still refused |
+| Compare the client's request in place of the handler's call | Untried. It needs a new field on the wire, and a key that two routes share must still be compared by its call |
 
-**Fix.** That, from wire 7 on. A build can still change a call in other ways, as by a new member inside an argument. That is another call, so it is refused, but its handler now hears `unknown`.
+**Fix.** The handler now hears `unknown`, so it undoes no sale. The repeat is still refused.
 
-**Cost.** Two more small hashes for each argument of a keyed write.
+**Cost.** A handler that truly reuses a key is no longer told that its call was not applied.
 
-**Tests.** `a_call_is_repeated_by_a_build_that_has_more_or_fewer_optional_arguments` and `a_handler_whose_key_is_spent_is_not_told_that_nothing_was_applied`.
+**Tests.** `known_bug_a_route_repeats_its_call_though_a_deploy_has_added_an_optional_argument` and `a_handler_whose_key_is_spent_is_not_told_that_nothing_was_applied`.

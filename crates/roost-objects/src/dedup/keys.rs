@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_sdk::fingerprint::{fingerprint, fingerprint_for_key, is_fingerprint_of};
+use roost_sdk::fingerprint::{fingerprint, fingerprint_with_repeats_in_order, is_fingerprint_of};
 use roost_sdk::limits::KEY_LIFETIME;
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::{Patch, SpaceView};
@@ -219,7 +219,8 @@ pub fn file_key<'a>(
     let lifetime = lifetime_of(txn, object, request);
     let id = file(txn, object, object.header.time, lifetime, key.earlier);
     let call = request.operation.call().filter(|_| txn.cx.map.wire_7_in_force());
-    let fingerprint = call.map_or_else(|| fingerprint_of(request), fingerprint_for_key);
+    let fingerprint =
+        call.map_or_else(|| fingerprint_of(request), fingerprint_with_repeats_in_order);
     FiledKey { key, id, fingerprint }
 }
 
