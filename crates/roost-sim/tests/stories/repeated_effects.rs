@@ -383,6 +383,7 @@ fn known_bug_a_hall_that_is_made_anew_before_finish_upgrade_charges_once_with_no
     check_out(&mut sim);
     sim.run_for(secs(70));
     let charges = sim.payments().standing_charges(order().id());
+    assert!((1..=2).contains(&charges));
     assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
 }
 

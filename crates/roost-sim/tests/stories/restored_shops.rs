@@ -15,12 +15,15 @@ pub enum Way {
     Resumed,
     /// Before `finish-upgrade`. The operator resumes the hall only if the server cannot list.
     Upgrading { can_list: bool },
+    /// The server cannot list, and no operator acts, since such a hall holds no order.
+    ByRelease0_3,
 }
 
 impl Way {
     pub fn all() -> impl Iterator<Item = Self> {
         let [with_list, without] = [true, false].map(|can_list| Self::Upgrading { can_list });
-        let ways = [Self::Listed, Self::EmptyList, Self::Resumed, with_list, without];
+        let ways =
+            [Self::Listed, Self::EmptyList, Self::Resumed, with_list, without, Self::ByRelease0_3];
         ways.into_iter().inspect(|way| println!("{way:?}"))
     }
 
@@ -31,7 +34,7 @@ impl Way {
 
     pub fn open_sale(self, seats: u64) -> Sim {
         let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-        if let Self::Upgrading { .. } = self {
+        if let Self::Upgrading { .. } | Self::ByRelease0_3 = self {
             run_as_before_finish_upgrade(&mut sim);
         }
         admit_and_hold_among(&mut sim, seats);
@@ -52,6 +55,11 @@ impl Way {
                 sim.let_charges_be_listed(true);
             }
             Self::Resumed => resume_payments(sim),
+            Self::ByRelease0_3 => {
+                sim.install_shop_restored_by_0_3();
+                restart_in_turn(sim);
+                sim.let_charges_be_listed(false);
+            }
             Self::Upgrading { can_list } => {
                 run_as_before_finish_upgrade(sim);
                 sim.let_charges_be_listed(can_list);
