@@ -1,6 +1,6 @@
 # A second look at the open losses and wrong answers
 
-A second model, which wrote neither the code nor the arguments, wrote this. It took each line under "Lost data" and "Wrong answers" in the README at `81c89148`, and looked for a rule that is safe in both of the runs that the line's file compares.
+A second model, which wrote neither the code nor the arguments, wrote this. It took each line under "Lost data" and "Wrong answers" in the README at `d8b7741e`, and looked for a rule that is safe in both of the runs that the line's file compares.
 All of it is by reasoning. Nothing here was built or run.
 
 An argument **stands** if the only safe behaviour would break plain use. It **falls** if a wait, a refusal or more information would do, at a cost that a shop could bear. Many fall, so those bugs still have a fix to try.
@@ -18,6 +18,7 @@ An argument **stands** if the only safe behaviour would break plain use. It **fa
 | [`Value` in place of `Json`](bugs/narrower-type-admitted.md) | There is none, and no attempt | Have `Json` mark its schema, record that among the restrictions, and refuse the change |
 | [`deny_unknown_fields` comes off before a catch-all](bugs/default-swallows-catch-all.md) | Falls. The rows look alike, but the builds do not | Record that among the restrictions too, and refuse the build at any schema until `roost retire` |
 | [A file from 0.3.0 lacks its spans](bugs/import-outruns-its-spans.md#still-open-files-that-030-took) | Falls. A refusal that an operator can lift leaves the file restorable | Refuse such a file with an expiring class until the operator confirms the spans, as for a file from the future. At the least, refuse one with objects that had already expired by today's span when it was taken |
+| With the old SDK, [an `update` erases a cell](bugs/update-in-place-erases-cell.md), or [a `#` field is forgotten](bugs/private-field-is-forgotten.md) | Stands. Real attempts stopped right programs | None |
 | [A metro is lost for good](partial-exports.md#what-no-restore-can-know) | Stands for the loss, and falls for the repeat | The export names the doubtful messages. Import those as failed work, to be retried or discarded |
 
 ## Wrong answers
@@ -36,7 +37,8 @@ An argument **stands** if the only safe behaviour would break plain use. It **fa
 | [Two visitors send one key](bugs/visitors-share-keys.md) | Stands | None |
 | [A handler ignores its key](bugs/repeated-put-applies-twice.md) | Stands for a first run that was cut short. A real attempt failed | Store the response of a run that ended after a write with no key, and give it to repeats. No single write is skipped, which is what broke the attempt. Each keyed PUT would cost a lookup |
 | [A route with no version header](bugs/edge-snapshot-goes-backwards.md) | Stands | None |
-| [A flattened `None`](bugs/flattened-none-reads-as-some.md) | Stands where the bytes are the same. There is none for the other cases | Give generic and nested `#[data]` types the same reader |
+| [A flattened `None`](bugs/flattened-none-reads-as-some.md) | Stands for stored rows. A real attempt failed | Refuse a build that gains such a type, which stops no app that already has one |
+| [`on_leave` reads another value](bugs/work-read-as-another-value.md) | Falls. The stored text could say how its build read it | Store a fingerprint of the arguments as that build writes them back, and check only those that it read whole |
 | [A second charge at a server that cannot list](bugs/unlisted-halls-charge-twice.md) | Stands for an operator's false word. Falls for a hall made before `finish-upgrade`, if this release ran the import | Refuse a whole import until the upgrade is finished. A new cluster would never meet that refusal |
 | [Other apps get new effect keys](payments-across-a-restore.md) | Stands | None |
 | [A copy refunds its live original's sales](bugs/lost-charges-wait-for-an-audit.md) | Falls | [Ask the operator](#one-word-after-a-restore) |
