@@ -1,6 +1,6 @@
 # Timers and messages fill the disks that calls cannot
 
-**Partly fixed.** The first fix was undone.
+**Still open.** Two fixes were tried, and undone.
 
 **Found by** the model that fixed [full disks](k27-full-disks.md). It was shown only in the simulator.
 
@@ -20,12 +20,11 @@ Lost data is worse than a stopped node, so the fix was undone before any release
 | Stop them as soon as calls are refused | A checkout that was charged would not end |
 | Leave the task due, and refuse the object's calls until it fits | It keeps the order. But a delete waits behind a due timer too, so the object that fills the disk could not be removed. A task that stays due is also run again at once, so it needs a wait that more room ends |
 
-**The fix.** It slows the sources, and skips nothing. Once the room that is kept runs low, an object whose timer stores anything rests, as it does beside a backlog of effects: its alarms no longer wake it.
+**The second fix.** It slows the sources, and skips nothing. Once the room that is kept runs low, an object whose timer stores anything rests, as it does beside a backlog of effects: its alarms no longer wake it.
 A call or a message still does, and runs all that is due first, so nothing passes a timer and a delete gets through. An object that gets a message tells the sender's shard that it is swamped, which refuses calls and rests timers that would send it more.
 
-**Cost.** On such a shard, an object that nobody calls runs its later timers, effects and callbacks late. Calls elsewhere that send it messages get 429. Each timer's turn and each batch of mail looks at the members' room, which was not timed.
+**Why that was undone too.** A model tester lost 15 orders of 15 to it, of which 10 were charged. A rest keeps the order of the timers that exist. But a deadline falls due during it, and then runs ahead of a payment's callback, or of a step that a late timer has yet to set.
+The tester's untried idea is to rest only an object whose timers have stored much since room ran out. [Other rests](rest-lets-deadline-pass.md) have the same flaw.
 
-**What is left.** Each read of a resting object runs its due timers. Senders are slowed for one receiver at a time, get a message through every 5 s, and are not slowed if they are handlers of messages. Small objects still arrive.
-
-**Tests.** `a_timer_rests_while_its_shard_has_no_room` and `so_does_one_that_sends_messages_there`. `no_timer_or_call_passes_a_timer_for_lack_of_room_and_a_resting_object_can_be_deleted` is the case that undid the first fix.
-`known_bug_messages_to_ever_new_objects_add_nothing_to_a_shard_that_has_no_room` shows part of what is left.
+**Tests.** `known_bug_a_timer_adds_nothing_to_a_shard_that_has_no_room` and `known_bug_messages_to_ever_new_objects_add_nothing_to_a_shard_that_has_no_room`.
+`no_timer_or_call_passes_a_timer_for_lack_of_room_and_its_object_can_be_deleted` is the case that undid the first fix.

@@ -1,21 +1,18 @@
 //! Which requests a shard refuses while its disks are nearly full.
 //!
-//! Timers, messages and the results of effects go on, so that what was begun ends. Once the room for that
-//! runs out, timers rest and senders are slowed. Work that is due is never skipped, so it keeps its order.
+//! Timers, messages and the results of effects go on, so that what was begun ends.
 //!
 //! So do removals. But one under a key leaves a record even if it finds nothing to remove, and
 //! without that record a repeat could remove what was written since. So what removals add comes out
 //! of a small allowance, which lets a clean-up run again and cannot fill a disk.
 
 use roost_sdk::runtime::{Changes, Rows};
-use roost_types::ids::ObjectKey;
 use roost_types::request::Request;
 use roost_types::time::Instant;
 
 use crate::leader::Owner;
 use crate::object::Object;
 use crate::rows::{DATA_PREFIX, MIN_LIFETIME, row};
-use crate::tasks::Tasks;
 
 /// A turn that removes rows may write this much beside, such as a list's new start.
 const BOOKKEEPING_BYTES: usize = 256;
@@ -42,18 +39,6 @@ impl RemovalAllowance {
         }
         fits
     }
-}
-
-impl Tasks<'_, '_> {
-    /// Whether even the object's timers and messages should add no more.
-    pub(crate) fn is_out_of_room(&self, object: &ObjectKey) -> bool {
-        !is_roosts_own(object) && self.txn.log().is_out_of_room(self.txn.cx)
-    }
-}
-
-/// These always may grow, or no node could be added.
-fn is_roosts_own(object: &ObjectKey) -> bool {
-    object.tenant().starts_with('_')
 }
 
 impl Owner<'_> {
@@ -106,7 +91,8 @@ impl Owner<'_> {
             .sum()
     }
 
+    /// Roost's own objects always may, or no node could be added.
     pub fn may_grow(&self, object: &Object) -> bool {
-        is_roosts_own(&object.key) || self.txn.log().may_grow(self.txn.cx)
+        object.key.tenant().starts_with('_') || self.txn.log().may_grow(self.txn.cx)
     }
 }

@@ -1,4 +1,4 @@
-//! Slows timers that make effects or messages faster than those can be handled, or that could fill the disks.
+//! Slows timers that make effects or messages faster than those can be handled.
 //!
 //! An object whose timer has added to such a backlog *rests*: neither its alarms nor its own effects and
 //! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
@@ -34,7 +34,6 @@ enum RestCause {
     Swamped(ObjectKey),
     /// The node has too many.
     Effects,
-    Disks,
     /// The shard has no room for mail to some of these, which may be out of reach.
     Mail(Vec<ObjectKey>),
 }
@@ -63,9 +62,6 @@ impl Tasks<'_, '_> {
     }
 
     fn cause_to_rest(&mut self, object: &Object, changes: &Changes) -> Option<RestCause> {
-        if stores_anything(changes) && self.is_out_of_room(&object.key) {
-            return Some(RestCause::Disks);
-        }
         if let Some(receiver) = self.swamped_receiver(object, changes) {
             return Some(RestCause::Swamped(receiver));
         }
@@ -103,7 +99,6 @@ impl Tasks<'_, '_> {
                 RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
                 RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers, now),
                 RestCause::Effects => self.places.lock().is_backlog_overgrown(),
-                RestCause::Disks => self.is_out_of_room(&object),
             };
             if !goes_on {
                 return Some(object);
@@ -111,10 +106,4 @@ impl Tasks<'_, '_> {
             self.state.rests.add(object, rest.cause, now, REVIEWED_EVERY.min(2 * rest.pause));
         }
     }
-}
-
-fn stores_anything(Changes { rows, timers, messages, effects, .. }: &Changes) -> bool {
-    rows.values().any(Option::is_some)
-        || timers.values().any(Option::is_some)
-        || messages.len() + effects.len() > 0
 }

@@ -1,4 +1,4 @@
-//! Slows those who send an object more messages than it can handle, or than it has effects or disks for.
+//! Slows those who send an object more messages than it can handle, or than its node has effects for.
 //!
 //! A message that was accepted is never refused. So its receiver tells the sender's shard that it is
 //! *swamped*, and for a while that shard refuses the requests that would send it another. So does
@@ -68,9 +68,7 @@ impl Tasks<'_, '_> {
 
     /// Messages from that shard have just joined the object's queue.
     pub(super) fn slow_sender_if_swamped(&mut self, object: &Object, sender: ShardId) {
-        if self.is_out_of_room(&object.key) {
-            self.tell_swamped(object, sender, LONGEST_PAUSE);
-        } else if let Some(excess) = object.mail.foreseen_wait().checked_sub(LONGEST_WAIT) {
+        if let Some(excess) = object.mail.foreseen_wait().checked_sub(LONGEST_WAIT) {
             self.tell_swamped(object, sender, SHORTEST_PAUSE + excess);
         }
     }

@@ -248,18 +248,6 @@ impl<'a> Leader<'a> {
             || usize::from(!is_short) + followers().filter(has_room).count() >= QUORUM
     }
 
-    /// Whether the room that was kept for work which had begun is running out too.
-    pub fn is_out_of_room(&self, cx: &Context) -> bool {
-        let has_some = |it: &&FollowerProgress| {
-            !it.is_out_of_room
-                && !it.is_silent(cx.now.instant)
-                && self.member.state.log().membership().learner != Some(it.node)
-        };
-        !self.may_grow(cx)
-            && (matches!(self.storage.room(), Room::Last | Room::Exhausted)
-                || 1 + self.leadership.followers.iter().filter(has_some).count() < QUORUM)
-    }
-
     /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.
     pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
         self.leadership.kept_after = index;

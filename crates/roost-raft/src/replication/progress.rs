@@ -39,7 +39,7 @@ pub struct FollowerProgress {
     pub draining: bool,
     pub limping: bool,
     pub is_short_of_room: bool,
-    pub is_out_of_room: bool,
+    pub(super) is_out_of_room: bool,
     /// It is sent no entries, since they could fill its disk.
     pub is_spared: bool,
     /// Synced by the follower. Never falls.

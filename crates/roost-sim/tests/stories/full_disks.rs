@@ -5,7 +5,7 @@ use roost_core::request::{IdempotencyKey, Operation, Placement, Problem, Request
 use roost_core::storage::Room;
 use roost_core::wire::PeerMessage;
 use roost_sdk::{App, Cell, Class, State, Table, Turn, class};
-use roost_sim::{Seed, Sim, diarist_key, metros, object_key, plain_request, secs};
+use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::deploy;
@@ -259,34 +259,8 @@ fn set_room_in_nyc(sim: &mut Sim, room: Room) {
     nodes_in(sim, "nyc").into_iter().for_each(|id| sim.set_room(id, room));
 }
 
-/// A timer of `ticker` rings ten times a second, and each ring adds to Ann's diary in New York.
-fn assert_slowed_only_without_room(ticker: &str, to: Option<&str>) {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
-    let (node, ticks) = (sim.node("nyc1"), json!({"times": 10_000, "gap_ms": 100, "to": to}));
-    write(&mut sim, node, &diarist_key(ticker), "tick", ticks);
-    for (room, is_slowed) in [(Room::Short, false), (Room::Last, true), (Room::Ample, false)] {
-        set_room_in_nyc(&mut sim, room);
-        let [before, after] = [7, 20].map(|seconds| {
-            sim.run_for(secs(seconds));
-            sim.diary(node, "ann@nyc1").unwrap().len()
-        });
-        let added = after - before;
-        assert!(if is_slowed { added < 25 } else { added > 150 }, "{room:?}: {added}");
-    }
-}
-
 #[test]
-fn a_timer_rests_while_its_shard_has_no_room() {
-    assert_slowed_only_without_room("ann@nyc1", None);
-}
-
-#[test]
-fn so_does_one_that_sends_messages_there() {
-    assert_slowed_only_without_room("bob@lon1", Some("ann@nyc1"));
-}
-
-#[test]
-fn no_timer_or_call_passes_a_timer_for_lack_of_room_and_a_resting_object_can_be_deleted() {
+fn no_timer_or_call_passes_a_timer_for_lack_of_room_and_its_object_can_be_deleted() {
     let mut sim = with_a_note(5, "an order");
     let [order, ledger] = ["a@nyc1", "ledger@nyc2"].map(|id| object_key("note", id));
     let (node, ticker) = (sim.node("nyc1"), object_key("note", "b@nyc1"));

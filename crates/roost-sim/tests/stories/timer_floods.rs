@@ -79,6 +79,7 @@ fn timers_that_swamp_an_object_go_at_its_pace() {
 #[derive(State)]
 struct Mailing {
     sent: Cell<u64>,
+    is_lapsed: Cell<bool>,
 }
 
 #[class]
@@ -101,6 +102,25 @@ impl Mailing {
         turn.send(&format!("{sent}@nyc2"), Self::CALL.receive());
         self.sent.set(&sent);
         turn.set_timer("drip", turn.now() + ms(10), Self::CALL.drip());
+    }
+
+    /// The second of four steps writes to London, and the last cancels a deadline.
+    pub fn order(&mut self, turn: &mut Turn<Self>, step: u64) {
+        match step {
+            0 => turn.set_timer("lapse", turn.now() + secs(3), Self::CALL.lapse()),
+            1 => turn.send("reminders@lon1", Self::CALL.receive()),
+            2 => {}
+            _ => return turn.cancel_timer("lapse"),
+        }
+        turn.set_timer("order", turn.now() + ms(10), Self::CALL.order(step + 1));
+    }
+
+    pub fn lapse(&mut self) {
+        self.is_lapsed.set(&true);
+    }
+
+    pub fn is_lapsed(&self) -> bool {
+        self.is_lapsed.get()
     }
 
     pub fn receive(&mut self) {}
@@ -131,12 +151,27 @@ fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
     assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 110_000);
 }
 
-#[test]
-fn a_timer_that_writes_to_a_new_object_each_time_goes_on_beside_mail_for_a_lost_metro() {
-    let (mut sim, node, mailing) = mailing_to_a_lost_metro();
+fn neighbour_of_a_stuck_mailing() -> (Sim, NodeId, ObjectKey) {
+    let (sim, node, mailing) = mailing_to_a_lost_metro();
     let shard = |object: &ObjectKey| sim.map().home_shard(sim.site("nyc1"), object);
     let mut all = (0..).map(|nth| object_key("mailing", &format!("{nth}@nyc1")));
     let neighbour = all.find(|it| shard(it) == shard(&mailing)).unwrap();
+    (sim, node, neighbour)
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_order_meets_its_deadline_though_its_reminder_has_no_room() {
+    let (mut sim, node, order) = neighbour_of_a_stuck_mailing();
+    write(&mut sim, node, &order, "order", json!({"step": 0}));
+    sim.run_for(secs(4));
+    let is_lapsed = read(&mut sim, node, &order, "is_lapsed", json!({}));
+    assert!(is_lapsed == false, "KNOWN BUG: its steps rested, and its deadline did not");
+}
+
+#[test]
+fn a_timer_that_writes_to_a_new_object_each_time_goes_on_beside_mail_for_a_lost_metro() {
+    let (mut sim, node, neighbour) = neighbour_of_a_stuck_mailing();
     write(&mut sim, node, &neighbour, "drip", json!({}));
     sim.run_for(secs(3));
     let rings = read(&mut sim, node, &neighbour, "sent", json!({}));

@@ -48,12 +48,12 @@ fn known_bug_messages_to_ever_new_objects_add_nothing_to_a_shard_that_has_no_roo
         sim.run_for(secs(1));
     }
     let last = sim.diary(node, "19@nyc1").unwrap();
-    assert!(last.is_empty(), "KNOWN BUG: senders are slowed for one receiver at a time");
+    assert!(last.is_empty(), "KNOWN BUG: no sender is slowed");
 }
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_timer_of_an_object_that_is_read_adds_nothing_to_a_shard_that_has_no_room() {
+fn known_bug_a_timer_adds_nothing_to_a_shard_that_has_no_room() {
     let (mut sim, diarist) = (cluster(&[5], 1), "ann@nyc1");
     let (node, ticks) = (sim.node("nyc1"), json!({"times": 1000, "gap_ms": 100, "to": null}));
     write(&mut sim, node, &diarist_key(diarist), "tick", ticks);
@@ -62,5 +62,5 @@ fn known_bug_a_timer_of_an_object_that_is_read_adds_nothing_to_a_shard_that_has_
         sim.run_for(secs(3));
         sim.diary(node, diarist).unwrap().len()
     });
-    assert!(after == before, "KNOWN BUG: each read rings the timer that is due");
+    assert!(after == before, "KNOWN BUG: only calls are refused");
 }
