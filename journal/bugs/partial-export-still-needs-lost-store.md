@@ -13,6 +13,6 @@ For `latest`, those are the shards with no usable base in the last run, or whose
 
 **Rejected.** Counting only the last run's bases would leave those shards out of an earlier run that is whole. Going by the plan in that time's charter fails for a shard with confined objects, whose store depends on them.
 
-**Cost.** While a store is lost, or once a dropped one has been removed, a partial export also leaves out, and names, a shard that has a plain gap at its time.
+**Cost.** While a store is lost, or once a dropped one has been removed, a partial export also leaves out, and names, a shard that has a plain gap at its time [and a later base](partial-export-passes-over-missing-file.md).
 
 **Tests.** `a_partial_export_needs_no_lost_store_after_a_run_without_it`, and `a_partial_export_lacks_just_the_shards_that_a_lost_store_had_at_its_time` for the other two rows.

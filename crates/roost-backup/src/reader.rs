@@ -142,8 +142,16 @@ impl Reader {
             if self.lacks_a_store
                 && let Err(error) = self.plan(shard, stamp).await
             {
-                // If it ended after all others had begun here, it shares a time with them.
-                is_lost = !matches!(error.downcast()?, Unrestorable::Ends(_, end) if end.0 >= last_start.micros);
+                is_lost = match error.downcast()? {
+                    // If it ended after all others had begun here, it shares a time with them.
+                    Unrestorable::Ends(_, end) => end.0 < last_start.micros,
+                    // A shard returns from another store with a base. Without one, a file is missing.
+                    Unrestorable::Gap { .. } => {
+                        let bases = self.archive.bases(shard).await?;
+                        bases.iter().any(|it| it.stamp > stamp && it.stamp.run == stamp.run)
+                    }
+                    _ => true,
+                };
             }
             self.lost.extend(is_lost.then_some(shard));
         }

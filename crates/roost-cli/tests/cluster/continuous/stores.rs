@@ -8,7 +8,7 @@ use roost_client::Method;
 use serde_json::Value;
 
 use super::{moment, until_backed_up};
-use crate::harness::{Cluster, put, until};
+use crate::harness::{Cluster, NYC, put, until};
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 const NEW_YORK: &str = "nyc1,nyc2,nyc3,nyc4,nyc5";
@@ -289,6 +289,25 @@ async fn a_partial_export_lacks_just_the_shards_that_a_lost_store_had_at_its_tim
         assert_eq!(has(&times[0]).await, [false, true], "{is_dropped}");
         assert_eq!(has(&times[1]).await, [true, false], "{is_dropped}");
     }
+}
+
+#[tokio::test]
+async fn a_partial_export_names_a_missing_file_though_another_store_is_lost() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &kept, "--also", &format!("nyc5={lost}")]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    let logs = || super::troubles::log_files(Path::new(&kept), 1);
+    let next = logs().len();
+    until("two more log files are written", async || logs().get(next + 1).cloned()).await;
+    until_backed_up(&cluster, &moment().await).await;
+    fs::rename(&lost, disk.path().join("gone")).unwrap();
+    // Or a leader could mend the gap with a new base.
+    cluster.kill(&NYC).await;
+    fs::remove_file(&logs()[next]).unwrap();
+    let line = ["export", "-", "--from", &kept, "--at", "latest", "--partial"];
+    let error = cluster.roost(&line).await.error();
+    assert!(error.contains("there is no file shards/1/"), "{error}");
 }
 
 #[tokio::test]
