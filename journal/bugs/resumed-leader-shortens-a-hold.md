@@ -30,6 +30,15 @@ The tester's script now gives the seat away after 8.4 s.
 | Keep the finished turn until the answer, and run nothing twice | On paper only. Its object would stand still meanwhile, so a few callers with curl would take most of a busy hall's time. |
 | Put the request back at the end of its queue | The caller's next write passes it. In the story, a release then came before its hold. So the caller's later requests wait behind it, and other callers pass. |
 
+## What a model tester found in it
+
+| Find | Cause | Fix |
+|---|---|---|
+| One user's burst of 95 slow writes kept others waiting for 600 ms, and got them 429 | Requests that had been checked all went first | They return to the front of their own caller's queue: `a_burst_that_was_deferred_gets_no_more_than_its_share` |
+| A hold with a right stamp was short, if its gateway was paused with the leader | Only the gateway's stamp was asked | A client's stamp that is ahead calls the roll at any gateway: `a_clients_stamp_shows_the_pause_though_the_gateway_was_paused_too` |
+
+That story still failed at first. The paused gateway and one right member answered the roll call, and one right clock does not move the time. So a member whose time leaps ahead now holds turns back too, until a quorum's clocks have been read again.
+
 ## What it costs
 
 - One more round trip within the shard, and a second run of the handler, for a write that goes by the time, comes in at the leader's own node, and has no key or no stamp that agrees. That covers curl, the calls of edge routes, and a client whose clock has drifted by over 250 ms since it learned the time. It was not timed on real processes.
@@ -38,7 +47,7 @@ The tester's script now gives the seat away after 8.4 s.
 
 ## What is left
 
-- A client whose clock is as late as the leader's bears the late time out. It was paused with it, or first learned the time from it as it resumed. Its request is the same as one with no pause, so only a roll call for every such write is safe, and that would double each hold's latency.
+- A client whose clock is as late as the leader's bears the late time out. It was paused with it, or first learned the time from it as it resumed. So does a gateway that was paused with it, for a call with no stamp. The request is the same as one with no pause, so only a roll call for every such write is safe, and that would double each hold's latency.
 - A message or an effect's result bears no stamp. If the pause is hidden from the wall clock too, its turn can have the late time. Its place in the object's queue is stored, so to defer it would stop the whole object for each checkout's lock. This is by reasoning.
 
 **Tests.** In `paused_machines.rs`, `a_hold_that_a_leader_takes_as_it_resumes_does_not_lose_the_pause` and those after it. `known_bug_a_hold_lasts_its_time_though_its_clients_clock_was_paused_with_the_leaders` shows what is left.

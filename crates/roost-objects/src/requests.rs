@@ -48,8 +48,7 @@ pub struct Serving {
 impl Owner<'_> {
     /// Takes the object's next request. Returns a turn if that needs a handler.
     pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
-        let was_deferred = object.waiting.released().is_some();
-        let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
+        let (arrived, was_deferred, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         if !was_deferred {
             self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));

@@ -51,18 +51,20 @@ impl Owner<'_> {
             true => RollCall::default(),
             false => self.txn.call_roll(),
         };
-        self.state.input.defer(&mut object.waiting, call, WaitingRequest { delivery, since });
+        let waiting = WaitingRequest { delivery, since, checked_at: None };
+        self.state.input.defer(&mut object.waiting, call, waiting);
         if self.state.time_checks.back() != Some(&(call, object.instance)) {
             self.state.time_checks.push_back((call, object.instance));
         }
     }
 
     pub fn release_deferred(&mut self) {
+        let now = self.txn.cx.now.instant;
         let unanswered = self.txn.log().first_unanswered_roll_call();
         while let Some((_, instance)) = self.state.time_checks.pop_front_if(|it| it.0 < unanswered)
         {
             if let Some(object) = self.take_instance(instance) {
-                self.with(object, |_, object| object.waiting.release(unanswered));
+                self.with(object, |_, object| object.waiting.release(unanswered, now));
             }
         }
     }

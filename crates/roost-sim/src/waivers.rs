@@ -73,7 +73,7 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
         }
         1 => Nemesis::random(sim).hurried().run_for(sim, traffic, secs(2)),
         _ => {
-            await_service(sim, traffic);
+            await_service(sim, traffic, away);
             let absence = sim.dice.pick(&[ms(100), secs(2), secs(13)]);
             traffic.run_for(sim, absence);
         }
@@ -81,9 +81,13 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
 }
 
 /// Earlier faults may have left clocks wrong, which rightly keeps rebooted nodes waiting.
-fn await_service(sim: &mut Sim, traffic: &mut Traffic) {
+fn await_service(sim: &mut Sim, traffic: &mut Traffic, away: &[NodeId]) {
+    let waits_for_time = |sim: &Sim| {
+        let mut present = sim.others(away).into_iter().filter_map(|id| sim.core(id));
+        present.any(|it| it.context().clock.is_in_doubt())
+    };
     let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
-    if !traffic.run_until(sim, secs(10), serves) && sim.is_in_doubt_of_time() {
+    if !traffic.run_until(sim, secs(10), serves) && waits_for_time(sim) {
         sim.end_doubts_of_time();
         traffic.run_until(sim, secs(10), serves);
     }
@@ -162,7 +166,7 @@ mod tests {
         nodes[..4].iter().for_each(|&id| sim.start(id));
         sim.run_for(secs(2));
         sim.recover_without(&nodes[4..]);
-        await_service(&mut sim, &mut traffic);
+        await_service(&mut sim, &mut traffic, &nodes[4..]);
         assert_eq!(sim.tally.get("fault: the time was in doubt"), 1);
     }
 }

@@ -12,8 +12,6 @@ use super::WaitingRequest;
 #[derive(Default)]
 pub struct Deferred {
     requests: VecDeque<(RollCall, WaitingRequest)>,
-    /// How many at the front have had their roll calls answered.
-    released: usize,
     by_flow: Map<Flow, usize>,
 }
 
@@ -31,18 +29,8 @@ impl Deferred {
         self.requests.push_back((call, waiting));
     }
 
-    pub fn release(&mut self, first_unanswered: RollCall) {
-        let waiting = self.requests.range(self.released..);
-        self.released += waiting.take_while(|(call, _)| *call < first_unanswered).count();
-    }
-
-    pub fn front(&self) -> Option<&WaitingRequest> {
-        self.iter().take(self.released).next()
-    }
-
-    pub fn pop(&mut self) -> Option<WaitingRequest> {
-        self.released = self.released.checked_sub(1)?;
-        let (_, waiting) = self.requests.pop_front()?;
+    pub fn pop_answered(&mut self, first_unanswered: RollCall) -> Option<WaitingRequest> {
+        let (_, waiting) = self.requests.pop_front_if(|(call, _)| *call < first_unanswered)?;
         let flow = waiting.delivery.request.flow();
         match self.by_flow.get_mut(&flow) {
             Some(count @ 2..) => *count -= 1,

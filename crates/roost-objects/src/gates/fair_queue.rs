@@ -37,6 +37,8 @@ const LONGEST_WAIT_IN_ALL: Duration = Duration::from_secs(3);
 pub struct WaitingRequest {
     pub delivery: Delivery,
     pub since: Instant,
+    /// When it came back from a check of the time. The wait for that is no sign of overload.
+    pub checked_at: Option<Instant>,
 }
 
 /// Whose load a request is refused for: everybody's, or its own flow's.
@@ -53,7 +55,7 @@ pub struct FairQueue {
     split: Option<Box<Split>>,
     /// The flows that have a read running. Their next requests wait for it, and others pass.
     reading: SmallVec<[Flow; 2]>,
-    /// These have reached the front once, so they go first when they are released. Never empty.
+    /// Never empty.
     deferred: Option<Box<Deferred>>,
 }
 
@@ -123,14 +125,13 @@ impl FairQueue {
         self.deferred.get_or_insert_default().push(call, waiting);
     }
 
-    pub fn release(&mut self, first_unanswered: RollCall) {
-        self.deferred.iter_mut().for_each(|it| it.release(first_unanswered));
-    }
-
-    /// The next request, if that was deferred.
-    pub fn released(&self) -> Option<&WaitingRequest> {
-        let front = self.deferred.as_ref()?.front()?;
-        (!self.reading.contains(&front.delivery.request.flow())).then_some(front)
+    /// Gives those whose roll calls have been answered their places back.
+    pub fn release(&mut self, first_unanswered: RollCall, now: Instant) {
+        let Some(mut deferred) = self.deferred.take() else { return };
+        while let Some(waiting) = deferred.pop_answered(first_unanswered) {
+            self.push(WaitingRequest { checked_at: Some(now), ..waiting });
+        }
+        self.deferred = Some(deferred).filter(|it| it.len() > 0);
     }
 
     pub fn shrink_to_fit(&mut self) {
@@ -146,7 +147,7 @@ impl FairQueue {
                 self.plain.reserve_exact(1);
                 self.plain.push_back(waiting);
             }
-            None => self.plain.push_back(waiting),
+            None => join(&mut self.plain, waiting),
         }
     }
 
@@ -155,7 +156,6 @@ impl FairQueue {
     pub fn front(&self) -> Option<&WaitingRequest> {
         match &self.split {
             _ if self.reading.len() >= MAX_READS_OUT => None,
-            _ if let Some(released) = self.released() => Some(released),
             None => self.plain.front(),
             Some(split) => {
                 let mut free = split.round.iter().filter(|flow| !self.reading.contains(flow));
@@ -166,11 +166,6 @@ impl FairQueue {
 
     pub fn pop(&mut self) -> Option<WaitingRequest> {
         self.front()?;
-        if self.released().is_some() {
-            let released = self.deferred.as_mut()?.pop();
-            self.deferred.take_if(|it| it.len() == 0);
-            return released;
-        }
         let Some(split) = &mut self.split else { return pop_first(&mut self.plain) };
         split.turn_round(&self.reading);
         let flow = split.round[0];
@@ -232,6 +227,14 @@ impl FairQueue {
     }
 }
 
+/// One that has been checked had reached the front, so it goes before all that have not.
+fn join(queue: &mut VecDeque<WaitingRequest>, waiting: WaitingRequest) {
+    match waiting.checked_at {
+        Some(_) => queue.insert(queue.partition_point(|it| it.checked_at.is_some()), waiting),
+        None => queue.push_back(waiting),
+    }
+}
+
 /// The next requests come from memory while this one is served.
 #[inline]
 fn pop_first(queue: &mut VecDeque<WaitingRequest>) -> Option<WaitingRequest> {
@@ -249,7 +252,7 @@ impl Split {
             // Most callers have one request, and the usual first size is four.
             FlowQueue { waiting: VecDeque::with_capacity(1), is_new: true, ..FlowQueue::default() }
         });
-        queue.waiting.push_back(waiting);
+        join(&mut queue.waiting, waiting);
         self.len += 1;
     }
 
@@ -361,7 +364,7 @@ mod tests {
             let request = Request::new(object, Operation::Delete, Caller::User(user.to_owned()));
             let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 });
             self.shed(Some(&delivery));
-            self.queue.push(WaitingRequest { delivery, since: self.now });
+            self.queue.push(WaitingRequest { delivery, since: self.now, checked_at: None });
         }
 
         fn shed(&mut self, arrival: Option<&Delivery>) {
@@ -440,5 +443,18 @@ mod tests {
         server.queue.on_turn_ended(&read, 50 * MS);
         assert_eq!(server.serve(|_| MS).unwrap(), "ann");
         assert!(server.queue.split.is_none());
+    }
+
+    #[test]
+    fn a_burst_that_was_deferred_gets_no_more_than_its_share() {
+        let mut server = Server::default();
+        (0..20).for_each(|_| server.ask("greedy"));
+        while let Some(waiting) = server.next() {
+            server.queue.defer(RollCall::default(), waiting);
+        }
+        server.queue.release(RollCall(Instant(1)), server.now);
+        server.ask("ann");
+        let first = Vec::from_iter((0..3).filter_map(|_| server.serve(|_| 14 * MS)));
+        assert!(first.iter().any(|it| it == "ann"), "{first:?}");
     }
 }

@@ -45,10 +45,10 @@ impl InputGate {
         Ok(())
     }
 
-    /// The queue's next request, and when it came.
-    pub fn dequeue(&mut self, queue: &mut FairQueue) -> Option<(Instant, Delivery)> {
+    /// The queue's next request, when it came, and whether the time has been checked for it.
+    pub fn dequeue(&mut self, queue: &mut FairQueue) -> Option<(Instant, bool, Delivery)> {
         let waiting = queue.pop()?;
-        Some((waiting.since, self.leave(waiting)))
+        Some((waiting.since, waiting.checked_at.is_some(), self.leave(waiting)))
     }
 
     /// Takes back a request that has had its room: see [`FairQueue::defer`].
@@ -137,7 +137,7 @@ impl InputGate {
             return Err((delivery.reply_to, excess));
         }
         self.count(&delivery);
-        Ok(WaitingRequest { delivery, since })
+        Ok(WaitingRequest { delivery, since, checked_at: None })
     }
 
     fn count(&mut self, delivery: &Delivery) {

@@ -227,6 +227,20 @@ fn nor_whether_it_has_a_stamp_or_the_wall_clock_shows_the_pause() {
     }
 }
 
+#[test]
+fn a_clients_stamp_shows_the_pause_though_the_gateway_was_paused_too() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    members.iter().for_each(|&id| sim.pause(id));
+    freeze(&mut sim, &members[..2], &|sim| sim.run_for(secs(6)));
+    members[..2].iter().for_each(|&id| sim.resume(id));
+    let hold = sim.begin_request(members[1], stamped(&sim, hold_request(&hall)));
+    sim.run_for(ms(20));
+    members[2..].iter().for_each(|&id| sim.resume(id));
+    assert!(sim.wait_for(hold).unwrap().answer.unwrap().result.is_ok());
+    sim.run_for(secs(7));
+    assert!(is_held(&mut sim, members[2], &hall));
+}
+
 /// As when the client runs on the leader's machine.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]

@@ -59,14 +59,16 @@ impl Delivery {
     /// Whether a clock other than the owner's shows that the write had been sent by `time`. A client's
     /// may be far behind, so it counts only if it agrees.
     pub fn was_sent_by(&self, time: Timestamp, owner: NodeId) -> bool {
-        if self.reply_to.gateway != owner {
-            return self.stamped_at().is_some_and(|stamped| stamped <= time + TIME_TOLERANCE);
-        }
         let stamp = self.attempt.filter(|_| self.request.key.is_some());
-        stamp.is_some_and(|it| {
-            let (_, sent) = Era::split(it.stamp);
-            sent.since(time).max(time.since(sent)) <= TIME_TOLERANCE
-        })
+        let by_client = stamp.map(|it| Era::split(it.stamp).1);
+        // The gateway may have been paused with the owner.
+        if by_client.is_some_and(|sent| sent > time + TIME_TOLERANCE) {
+            return false;
+        }
+        match self.reply_to.gateway == owner {
+            true => by_client.is_some_and(|sent| time <= sent + TIME_TOLERANCE),
+            false => self.stamped_at().is_some_and(|stamped| stamped <= time + TIME_TOLERANCE),
+        }
     }
 }
 

@@ -99,6 +99,8 @@ pub struct ClusterClock {
     paused_at: Option<Instant>,
     /// When the time was last compared with the clocks of a shard's quorum.
     compared_at: Instant,
+    /// When a fellow's time last leapt ahead, and this node's did not follow at once.
+    overtaken_at: Option<Instant>,
     stopwatches: BTreeMap<NodeId, Stopwatch>,
     /// When they are next read in any case, and when if the time seems late.
     stopwatches_due_at: Instant,
@@ -137,6 +139,7 @@ impl ClusterClock {
             leapt_to: None,
             paused_at: None,
             compared_at: machine.instant,
+            overtaken_at: None,
             stopwatches: BTreeMap::new(),
             stopwatches_due_at: pauses::first_reading_at(me, machine.instant),
             stopwatches_urgent_at: machine.instant,
@@ -389,6 +392,7 @@ impl ClusterClock {
         // This node may have been paused. Then what it read before would bear out its late time.
         if is_news && has_leapt(self.time_ms()) {
             self.readings.retain(|&node, _| node == peer);
+            self.overtaken_at = Some(now);
         }
     }
 

@@ -54,7 +54,7 @@ impl ClusterClock {
 
     /// Whether a pause has just been suspected, and the clocks that would measure it may yet answer.
     pub fn is_checking_pause(&self) -> bool {
-        let Some(paused_at) = self.paused_at else { return false };
+        let Some(paused_at) = self.paused_at.max(self.overtaken_at) else { return false };
         let waited = self.machine.instant - paused_at;
         let last_lap = || self.stopwatches.values().map(|it| it.last.reading.received).max();
         (waited < READING_LIFE && self.compared_at <= paused_at)
