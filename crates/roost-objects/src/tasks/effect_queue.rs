@@ -196,6 +196,10 @@ impl EffectPlaces {
         self.waiting >= self.backlog() * 3 / 2
     }
 
+    pub fn is_backlog_near_twice_its_limit(&self) -> bool {
+        self.waiting >= self.backlog() * 7 / 4
+    }
+
     pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
         let (lapses, name) = (times_out + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
         let place = Place { run, name, tenant: tenant_of(&effect.0), lapses };

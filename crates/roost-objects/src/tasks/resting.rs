@@ -1,6 +1,6 @@
 //! Slows timers that make effects or messages faster than those can be handled.
 //!
-//! An object whose timer has added to such a backlog *rests*: neither its alarms nor its own effects and
+//! An object whose timers keep adding to such a backlog *rests*: neither its alarms nor its own effects and
 //! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
 //! timer, and no caller waits for the backlog. A new leader finds the object by its alarm, so no rest is stored.
 
@@ -20,9 +20,16 @@ const REVIEWED_EVERY: Duration = Duration::from_secs(1);
 /// Receivers that are merely new answer within a round trip. The pause doubles from this.
 const MAIL_REVIEWED_AFTER: Duration = Duration::from_millis(16);
 
-/// By the time of their next review.
+/// An object may add so many effects and messages to one backlog before it rests. A rest can make it
+/// miss a deadline of its own, and an order that sends a reminder is no flood.
+const ADDED_FREELY: usize = 8;
+
+/// Both have the objects that have added to a backlog which lasts, whether they rest yet or not.
 #[derive(Default)]
-pub struct TimerRests(BTreeMap<(Instant, ObjectKey), TimerRest>);
+pub struct TimerRests {
+    by_next_review: BTreeMap<(Instant, ObjectKey), TimerRest>,
+    added: BTreeMap<ObjectKey, usize>,
+}
 
 struct TimerRest {
     /// Since the last review.
@@ -40,11 +47,11 @@ enum RestCause {
 
 impl TimerRests {
     pub fn wake_at(&self) -> Option<Instant> {
-        self.0.keys().next().map(|&(review_at, _)| review_at)
+        self.by_next_review.keys().next().map(|&(review_at, _)| review_at)
     }
 
     fn add(&mut self, object: ObjectKey, cause: RestCause, now: Instant, pause: Duration) {
-        self.0.insert((now + pause, object), TimerRest { pause, cause });
+        self.by_next_review.insert((now + pause, object), TimerRest { pause, cause });
     }
 }
 
@@ -54,10 +61,17 @@ impl Tasks<'_, '_> {
         if !object.is_resting
             && let Some(cause) = self.cause_to_rest(object, changes)
         {
-            object.is_resting = true;
-            let is_for_mail = matches!(cause, RestCause::Mail(_));
-            let pause = if is_for_mail { MAIL_REVIEWED_AFTER } else { REVIEWED_EVERY };
-            self.state.rests.add(object.key.clone(), cause, self.txn.cx.now.instant, pause);
+            let rests = &mut self.state.rests;
+            if !rests.added.contains_key(&object.key) {
+                let is_for_mail = matches!(cause, RestCause::Mail(_));
+                let pause = if is_for_mail { MAIL_REVIEWED_AFTER } else { REVIEWED_EVERY };
+                rests.add(object.key.clone(), cause, self.txn.cx.now.instant, pause);
+            }
+            let added = rests.added.entry(object.key.clone()).or_default();
+            *added += changes.effects.len() + changes.messages.len();
+            object.is_resting = *added > ADDED_FREELY
+                || !changes.effects.is_empty()
+                    && self.places.lock().is_backlog_near_twice_its_limit();
         }
     }
 
@@ -93,7 +107,8 @@ impl Tasks<'_, '_> {
     pub fn next_rested(&mut self) -> Option<ObjectKey> {
         let now = self.txn.cx.now.instant;
         loop {
-            let due = self.state.rests.0.first_entry().filter(|it| it.key().0 <= now)?;
+            let due =
+                self.state.rests.by_next_review.first_entry().filter(|it| it.key().0 <= now)?;
             let ((_, object), rest) = due.remove_entry();
             let goes_on = match &rest.cause {
                 RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
@@ -101,6 +116,7 @@ impl Tasks<'_, '_> {
                 RestCause::Effects => self.places.lock().is_backlog_overgrown(),
             };
             if !goes_on {
+                self.state.rests.added.remove(&object);
                 return Some(object);
             }
             self.state.rests.add(object, rest.cause, now, REVIEWED_EVERY.min(2 * rest.pause));

@@ -105,14 +105,14 @@ impl Mailing {
     }
 
     /// The second of four steps writes to London, and the last cancels a deadline.
-    pub fn order(&mut self, turn: &mut Turn<Self>, step: u64) {
+    pub fn order(&mut self, turn: &mut Turn<Self>, step: u64, reminders: u64) {
         match step {
             0 => turn.set_timer("lapse", turn.now() + secs(3), Self::CALL.lapse()),
-            1 => turn.send("reminders@lon1", Self::CALL.receive()),
+            1 => (0..reminders).for_each(|_| turn.send("buyer@lon1", Self::CALL.receive())),
             2 => {}
             _ => return turn.cancel_timer("lapse"),
         }
-        turn.set_timer("order", turn.now() + ms(10), Self::CALL.order(step + 1));
+        turn.set_timer("order", turn.now() + ms(10), Self::CALL.order(step + 1, reminders));
     }
 
     pub fn lapse(&mut self) {
@@ -159,14 +159,22 @@ fn neighbour_of_a_stuck_mailing() -> (Sim, NodeId, ObjectKey) {
     (sim, node, neighbour)
 }
 
+fn lapses_if_it_sends(reminders: u64) -> bool {
+    let (mut sim, node, order) = neighbour_of_a_stuck_mailing();
+    write(&mut sim, node, &order, "order", json!({"step": 0, "reminders": reminders}));
+    sim.run_for(secs(4));
+    read(&mut sim, node, &order, "is_lapsed", json!({})) == true
+}
+
+#[test]
+fn an_order_meets_its_deadline_though_its_reminder_has_no_room() {
+    assert!(!lapses_if_it_sends(1));
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_order_meets_its_deadline_though_its_reminder_has_no_room() {
-    let (mut sim, node, order) = neighbour_of_a_stuck_mailing();
-    write(&mut sim, node, &order, "order", json!({"step": 0}));
-    sim.run_for(secs(4));
-    let is_lapsed = read(&mut sim, node, &order, "is_lapsed", json!({}));
-    assert!(is_lapsed == false, "KNOWN BUG: its steps rested, and its deadline did not");
+fn known_bug_an_order_meets_its_deadline_however_many_of_its_messages_have_no_room() {
+    assert!(!lapses_if_it_sends(20), "KNOWN BUG: its steps rested, and its deadline did not");
 }
 
 #[test]
