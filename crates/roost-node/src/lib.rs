@@ -32,6 +32,7 @@ pub mod disk;
 mod driver;
 mod errands;
 mod faults;
+pub mod fields;
 mod file_work;
 mod handle;
 mod hold_ups;

@@ -7,7 +7,7 @@ use roost_core::ids::Version;
 use roost_core::owner::DATA_PREFIX;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
-use roost_node::admin::fields::Fields;
+use roost_node::fields::Fields;
 use serde::Serialize;
 use serde_json::value::RawValue;
 

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::{Name, current_view};
 use super::cuts::Packed;
-use super::fields::Fields;
 use crate::Handle;
 use crate::client::{Problem, Response, json};
+use crate::fields::Fields;
 
 /// It all goes in one answer, so that it is of one version.
 const MAX_BYTES: usize = 16 << 20;

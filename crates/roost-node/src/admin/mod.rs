@@ -19,7 +19,6 @@ mod deploys;
 mod drains;
 pub mod failed;
 mod fences;
-pub mod fields;
 pub mod ids;
 mod landmarks;
 mod ledger;

@@ -16,9 +16,9 @@ use roost_sdk::shape::ClassShape;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use crate::admin::fields::Fields;
 use crate::config::SYSTEM_TENANT;
 use crate::config::{ClusterConfig, files};
+use crate::fields::Fields;
 
 /// In the data folder. Only an operator deletes it.
 pub(super) const ABANDONED_WRITES: &str = "abandoned-writes";

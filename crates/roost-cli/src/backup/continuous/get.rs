@@ -9,7 +9,7 @@ use roost_core::owner::backup::Exported;
 use roost_node::admin::catalog::Name;
 use roost_node::admin::cuts::Packed;
 use roost_node::admin::data::ObjectData;
-use roost_node::admin::fields::Fields;
+use roost_node::fields::Fields;
 
 use super::past::{ObjectArgs, inspect};
 use super::source::When;
