@@ -72,3 +72,10 @@ fn known_bug_a_write_that_changes_the_inside_of_a_private_field_fails() {
     let held = world_with_sdk_of_0_3().call_json("hall", "h", "hold", "{}");
     assert!(held.is_err(), "KNOWN BUG: the change is forgotten in silence");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_write_that_changes_a_static_property_fails() {
+    let visited = world_with_sdk_of_0_3().call_json("hall", "h", "visit", "{}");
+    assert!(visited.is_err(), "KNOWN BUG: the change is forgotten in silence");
+}

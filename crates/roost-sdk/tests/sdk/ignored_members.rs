@@ -109,6 +109,12 @@ profiles! {
     plain { city: String, #[serde(default)] floor: u8 }
     zipped { city: String, #[serde(default)] floor: u8, zip: String }
     terse { city: String, #[serde(default, skip_serializing_if = "is_zero")] floor: u8 }
+    lax { floor: u8, #[serde(default, skip_serializing_if = "is_zero")] zip: u8 }
+    lofty { #[serde(default, skip_serializing_if = "is_low")] floor: u8, zip: u8 }
+}
+
+fn is_low(floor: &u8) -> bool {
+    *floor < 10
 }
 
 fn is_zero(number: &u8) -> bool {
@@ -244,4 +250,16 @@ fn known_bug_even_if_the_schema_rises_too() {
     let transfer = json!({"iban": "DE02", "cents": 5, "last4": "1"});
     let world = deployed([strict::app, unwritten_at_schema_2], &transfer);
     assert_eq!(get(&world), WAITS, "KNOWN BUG: it is read as a card");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_row_waits_however_many_values_are_rightly_skipped() {
+    let read_after = |skipped: u8| {
+        let low = (0..skipped).map(|floor| json!({"name": "bob", "floor": floor, "zip": 1}));
+        let stored = low.chain([json!({"name": "ann", "floor": 50})]).collect();
+        get(&deployed([lax::app, lofty::app], &stored))
+    };
+    assert_eq!(read_after(7), WAITS);
+    assert_eq!(read_after(8), WAITS, "KNOWN BUG");
 }

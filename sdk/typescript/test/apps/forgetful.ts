@@ -50,6 +50,7 @@ class Desk {
 
 class Hall {
   static #opened = 0;
+  static visits = 0;
   #sold = new Set<string>();
   #rows = { a: [0, 0] };
   #scratch: number[] = [];
@@ -58,6 +59,7 @@ class Hall {
   buy = write({}, () => this.#sold.add("A1").size);
   hold = write({}, () => this.#rows.a.fill(1));
   name = write({}, () => Object.assign(this.#buyers, { A1: "Ann" }));
+  visit = write({}, () => ++Hall.visits);
   open = write({}, () => ++Hall.#opened);
   count = write({}, () => {
     this.#scratch.push(this.#rows.a.length);
