@@ -17,7 +17,6 @@ mod receipts;
 mod reservation;
 mod run_queue;
 mod save;
-mod send_queues;
 mod table;
 
 use std::time::Duration;
@@ -42,8 +41,6 @@ use self::reservation::Reservation;
 pub use self::reservation::{Allowance, RENEW_AFTER, RESERVATION_LIFETIME, write_reservation};
 pub use self::run_queue::RunQueue;
 pub use self::save::{Applied, raise_version, rise_to_floor, save, save_with};
-use self::send_queues::SendQueues;
-pub use self::send_queues::SentBatch;
 pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;
@@ -110,7 +107,6 @@ pub struct Object {
     pub precedence: Precedence,
     pub call_share: CallShare,
     pub mail: MailQueue,
-    pub sends: SendQueues,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,

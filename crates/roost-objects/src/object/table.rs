@@ -131,7 +131,6 @@ impl Objects {
             precedence: Precedence::default(),
             call_share: CallShare::default(),
             mail: Default::default(),
-            sends: Default::default(),
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

@@ -5,14 +5,14 @@
 //! survives the deletion of either end, and a slow or failing receiver holds its senders back.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Failure, Message, Stride};
+use roost_sdk::runtime::{Call, Failure, Message};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
 use super::queue::Task;
 use crate::messages::{Mail, MailContents, MailItem, MailSender};
-use crate::object::{Object, SentBatch};
+use crate::object::Object;
 use crate::rows::{AWAITED, Lineage, LineageStep, PatchExt, RowsExt, UNSENT, decode, row};
 
 pub(super) const BATCH_BYTES: usize = 64 << 10;
@@ -62,7 +62,6 @@ impl Tasks<'_, '_> {
         if self.awaits(object, to) {
             let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
             object.header.unsent += 1;
-            object.sends.on_queued(to);
             self.txn.write(&object.space, Patch::default().with(row, &item));
             if item.is_reply() {
                 self.let_reply_pass(object, to);
@@ -83,12 +82,7 @@ impl Tasks<'_, '_> {
         if !self.awaits(object, to) {
             return; // Only an imported object can be acknowledged for what it never sent.
         }
-        let Stride { rows, more_after } = self.next_unsent(object, to);
-        let (at, messages) = (self.txn.cx.now.instant, rows.len() as u32);
-        let shard = self.state.addressing.hint(to).filter(|_| messages > 0);
-        let round_trip = shard.map(|it| self.txn.resend_timeout(it)).unwrap_or_default();
-        let is_full = more_after.is_some();
-        object.sends.on_next_batch(to, SentBatch { at, messages, is_full, round_trip });
+        let rows = self.next_unsent(object, to);
         let mut patch = Patch::default();
         if rows.is_empty() {
             object.header.awaited -= 1;
@@ -103,13 +97,13 @@ impl Tasks<'_, '_> {
     }
 
     /// Empty only if nothing waits.
-    fn next_unsent(&self, object: &Object, to: &ObjectKey) -> Stride {
+    fn next_unsent(&self, object: &Object, to: &ObjectKey) -> Vec<(Bytes, Bytes)> {
         let (space, prefix) = (self.txn.space(&object.space), unsent_prefix(to));
         let mut page = space.page(&prefix, None, BATCH_BYTES);
         while let Some(after) = page.more_after.take().filter(|_| page.rows.is_empty()) {
             page = space.page(&prefix, Some(&after), BATCH_BYTES);
         }
-        page
+        page.rows
     }
 
     pub fn sender(&self, object: &Object) -> MailSender {

@@ -1,8 +1,7 @@
 //! Slows those who send an object more messages than it can handle, or than its node has effects for.
 //!
 //! A message that was accepted is never refused. So its receiver tells the sender's shard that it is
-//! *swamped*, and for a while that shard refuses the requests that would send it another. So does
-//! an object that passes messages on to a swamped one. A sender also sees for itself when its own pile up.
+//! *swamped*, and for a while that shard refuses the requests that would send it another.
 
 use std::time::Duration;
 
@@ -46,24 +45,16 @@ impl Swamped {
 
 impl Tasks<'_, '_> {
     /// One to which the changes send a message.
-    pub(super) fn swamped_receiver(&self, sender: &Object, changes: &Changes) -> Option<ObjectKey> {
-        self.pauses(sender, changes).next().map(|(receiver, _)| receiver)
-    }
-
-    /// Each receiver of the changes that should get no message for a while, and how long that is.
-    fn pauses(
-        &self,
+    pub(super) fn swamped_receiver(
+        &mut self,
         sender: &Object,
         changes: &Changes,
-    ) -> impl Iterator<Item = (ObjectKey, Duration)> {
-        let (swamped, now) = (&self.state.swamped.0, self.txn.cx.now.instant);
-        let may_have_any = !swamped.is_empty() || !sender.sends.is_empty();
-        let receivers = may_have_any.then(|| receivers_of(sender, changes)).into_iter().flatten();
-        receivers.filter_map(move |to| {
-            let told = swamped.get(&to).map_or(Duration::ZERO, |&until| until - now);
-            let pause = told.max(sender.sends.foreseen_wait(&to, now).saturating_sub(LONGEST_WAIT));
-            (!pause.is_zero()).then_some((to, pause))
-        })
+    ) -> Option<ObjectKey> {
+        if self.state.swamped.0.is_empty() {
+            return None;
+        }
+        receivers_of(sender, changes)
+            .find(|receiver| self.state.swamped.has(self.txn.cx.now.instant, receiver))
     }
 
     /// Messages from that shard have just joined the object's queue.
@@ -73,23 +64,18 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// A message from `sender` has made these changes, which may add to a backlog further on.
+    /// A message from `sender` has made these changes.
     pub fn slow_sender_of_effects(
         &mut self,
         object: &Object,
         sender: &ObjectKey,
         changes: &Changes,
     ) {
-        let adds_effects =
-            !changes.effects.is_empty() && self.would_lengthen_effect_backlog(object, changes);
-        // Only half of a pause is passed back, so that a ring of objects cannot keep one going.
-        let onward = self.pauses(object, changes).filter(|(to, _)| to != sender);
-        let passed_back = onward.map(|(_, pause)| pause / 2).max();
-        if let Some(pause) = adds_effects.then_some(LONGEST_PAUSE).or(passed_back)
-            && pause >= SHORTEST_PAUSE
+        if !changes.effects.is_empty()
+            && self.would_lengthen_effect_backlog(object, changes)
             && let Some(shard) = self.state.addressing.hint(sender)
         {
-            self.tell_swamped(object, shard, pause);
+            self.tell_swamped(object, shard, LONGEST_PAUSE);
         }
     }
 
