@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::FutureExt;
 use futures_util::future::select_all;
-use futures_util::stream::FuturesUnordered;
 use http::{Request, Response};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -172,13 +171,20 @@ async fn unfinished_uploads_with_no_token_shut_out_nobody() {
         // The node may close any of them to make room.
         let _ = (upload.write_all(&vec![0; (2 << 20) - 8]).await, upload.flush().await);
     };
-    fill_the_share(&mut uploads).await;
-    eventually("a stalled upload makes way", async || weigh(2 << 20).await == 200).await;
-    // One that is refused gets an answer, and one that has made way gets none.
-    let mut ends = FuturesUnordered::from_iter(uploads.iter_mut().map(|it| it.read_u8()));
-    let one_is_closed = async { while ends.next().await.expect("all were answered").is_ok() {} };
-    timeout(PATIENCE, one_is_closed).await.expect("the node closes the one that made way");
-    drop(ends);
+    // The last upload may be refused too, which leaves room. The share is then filled further.
+    eventually("the node closes an upload that has made way", async || {
+        fill_the_share(&mut uploads).await;
+        eventually("there is room", async || weigh(2 << 20).await == 200).await;
+        // One that is refused gets an answer, and one that has made way gets none.
+        let mut is_any_closed = false;
+        uploads.retain_mut(|upload| {
+            let end = upload.read_u8().now_or_never();
+            is_any_closed |= matches!(end, Some(Err(_)));
+            end.is_none()
+        });
+        is_any_closed
+    })
+    .await;
     assert_eq!(anonymous.metric("roost_responses_total{status=\"408\"}").await, 0.0);
 
     fill_the_share(&mut uploads).await;

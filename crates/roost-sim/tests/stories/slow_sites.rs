@@ -42,6 +42,13 @@ fn shards_recover_beside_a_site_whose_round_trips_take_seconds() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_shards_recover_beside_a_site_whose_round_trips_take_five_seconds() {
+    let recovers = recovers_from_a_power_cut_with_one_site_at(secs(5), secs(30));
+    assert!(recovers, "KNOWN BUG: each member's answer is awaited for 4 s at most");
+}
+
+#[test]
 fn a_shard_fails_over_in_time_though_its_third_member_is_slow() {
     for (seed, slow) in (0..9).zip(["nyc2", "nyc3", "nyc4"].into_iter().cycle()) {
         let mut sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
