@@ -1,6 +1,6 @@
 # A leader that resumed from a pause took a hold that was short by it
 
-**Fixed,** but for [two cases](#what-is-left).
+**Fixed,** but for [three cases](#what-is-left).
 
 **Who found it.** It was a known issue with a story in the simulator. A model tester showed it on real processes.
 
@@ -49,5 +49,6 @@ That story still failed at first. The paused gateway and one right member answer
 
 - A client whose clock is as late as the leader's bears the late time out. It was paused with it, or first learned the time from it as it resumed. So does a gateway that was paused with it, for a call with no stamp. The request is the same as one with no pause, so only a roll call for every such write is safe, and that would double each hold's latency.
 - A message or an effect's result bears no stamp. If the pause is hidden from the wall clock too, its turn can have the late time. Its place in the object's queue is stored, so to defer it would stop the whole object for each checkout's lock. This is by reasoning.
+- A write that reads no time is not checked, so it can pass a timer that fell due in the pause. A model tester showed a bid 5 s after its auction's close. It has no test yet. To try: check every write to an object that has a timer.
 
 **Tests.** In `paused_machines.rs`, `a_hold_that_a_leader_takes_as_it_resumes_does_not_lose_the_pause` and those after it. `known_bug_a_hold_lasts_its_time_though_its_clients_clock_was_paused_with_the_leaders` shows what is left.
