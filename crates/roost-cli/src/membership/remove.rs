@@ -13,7 +13,7 @@ use roost_node::config::{ClusterConfig, ConfigChange};
 use super::fence::{Caution, Refusal, fence};
 use super::stall::Stall;
 use crate::remote::Remote;
-use crate::status::{FenceCheck, Survey, confinements_in_the_way};
+use crate::status::{FenceCheck, Survey, confinements_in_the_way, has_five_sites_without};
 
 /// How long a replacement is given that has only just been started.
 const JOINS_WITHIN: Duration = Duration::from_secs(30);
@@ -129,15 +129,6 @@ async fn until_five_sites_would_stay(remote: &mut Remote, nodes: &[NodeId]) -> R
         remote.config = remote.agreed_config().await?;
     }
     Ok(())
-}
-
-/// The map counts sites too, but must not ask which are lost, since fences come in no order.
-pub fn has_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> bool {
-    let sites_without = |leaving: &[NodeId]| {
-        let stays = |node: &NodeId| config.admits(*node) && !leaving.contains(node);
-        config.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
-    };
-    sites_without(nodes) >= MEMBERS.min(sites_without(&[]))
 }
 
 async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Result<()> {

@@ -18,7 +18,7 @@ use roost_core::cluster::MEMBERS;
 use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ShardId};
 use roost_node::blocks::Block;
-use roost_node::config::{Layout, Mode};
+use roost_node::config::{ClusterConfig, Layout, Mode};
 use roost_node::disk::Usage;
 use serde::Serialize;
 
@@ -28,7 +28,6 @@ use self::node_line::{NodeLine, State};
 pub use self::outage::Outage;
 use self::partitions::Partition;
 pub use self::survey::Survey;
-use crate::membership::remove::has_five_sites_without;
 use crate::output::{self, Table};
 use crate::remote::{KnownBlocks, Remote};
 
@@ -423,4 +422,13 @@ impl fmt::Display for Finding {
         let label = if self.serving { "Degraded" } else { "Waiting" };
         writeln!(f, "{label}: shards {}{more}\n  Each {}.", named.join(" "), self.advice)
     }
+}
+
+/// The map counts sites too, but must not ask which are lost, since fences come in no order.
+pub fn has_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> bool {
+    let sites_without = |leaving: &[NodeId]| {
+        let stays = |node: &NodeId| config.admits(*node) && !leaving.contains(node);
+        config.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
+    };
+    sites_without(nodes) >= MEMBERS.min(sites_without(&[]))
 }
