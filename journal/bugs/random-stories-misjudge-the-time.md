@@ -24,3 +24,8 @@ Starts and shared shards are the two ways by which a jump is known to spread.
 **Test.** `a_jump_that_one_metro_accepted_excuses_none_in_another`. The check now also catches the planted bug by which wide shards carry a jump, which it used to pass.
 
 **Cost.** None to the nodes.
+
+## A keeper that is cut off
+
+After other changes to the core, seed 19 of the stories of waivers had a leader that was 296 ms late. Four members had rebooted, two of their clocks were 5.5 s slow, and the fifth was cut off from every node.
+That is the listed late start with fewer than three right clocks in reach. The checker had counted the fifth as a keeper that could be heard. For that one allowance, it now counts no keeper whose every link is cut. The bug itself stays open.

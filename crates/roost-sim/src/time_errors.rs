@@ -226,6 +226,9 @@ impl Sim {
         let is_measured = keepers > 0
             || self.time_errors.hindered_at.as_ref().is_none_or(is_past)
                 && self.nodes().any(|it| has_long_kept(it) && self.map().is_in_service(it));
+        let is_cut_off =
+            |it| self.nodes().all(|peer| peer == it || self.network.cuts.contains(&(it, peer)));
+        let hears_no_keeper = self.nodes().filter(|&it| keeps(it)).all(is_cut_off);
         let is_outvoted = self.is_outvoted();
         if is_outvoted && !is_measured {
             self.excuse_fast_clocks_up_to_a_day();
@@ -236,7 +239,7 @@ impl Sim {
         if is_outvoted && keepers < 2 {
             self.excuse_clocks_that_no_log_shows_to_be_slow();
         }
-        if !is_measured {
+        if !is_measured || hears_no_keeper {
             shards.iter().for_each(|voters| self.excuse_too_few_right_clocks(id, voters));
         }
     }
