@@ -16,3 +16,5 @@ An outage of the shard does the same, but a rest needs only a backlog of effects
 **Cost.** A backlog can grow by eight more items for each object with timers, and a leader remembers each such object while it lasts.
 
 **Tests.** `an_order_meets_its_deadline_though_its_reminder_has_no_room` failed before. The `known_bug_` story after it shows what is left.
+
+**A gap.** A second model tester saw the first case hold. But one message to a busy object and eight to idle ones, in one turn, still lost 15 orders of 15. Only those for the backlog should count.
