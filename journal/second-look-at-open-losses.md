@@ -14,9 +14,9 @@ An argument **stands** if the only safe behaviour would break plain use. It **fa
 | [A shard carries a jump between metros](bugs/spanning-shard-carries-a-jump.md) | Falls. Its file agrees that not following is better, and has no attempt | Build its three steps. For the second, a voter denies its vote to a candidate with a foreign time. The request bears that time, so no ordinary failover waits. A shard with no three that agree waits for `accept-time` |
 | [Two lost nodes beside two old folders](bugs/fenced-attesters-vouch.md) | Falls, unless memory is restored too | Where there are only two vouchers, a clean stop counts only with a mark in the machine's memory, which the next start uses up. A restored folder has none. Two reboots beside a dead site would then need `roost recover`, and two restarts of the process would not |
 | [A client's copy after a rollback](bugs/edge-move-loses-member.md) | Stands | None. To refuse writes that lack the member while the old build runs would stop its sales, and the copy can come later |
-| [A map that only 0.3.0 has run](bugs/rollback-erases-flattened-map.md) | Falls. No higher schema can have dropped a member at schema 1 | Hold up such writes at schema 1, as [for catch-alls](bugs/default-swallows-catch-all.md). Past that, the wait would cost one `roost retire`, as for early releases' rows |
-| [`Value` in place of `Json`](bugs/narrower-type-admitted.md) | There is none, and no attempt | Have `Json` mark its schema, record that among the restrictions, and refuse the change |
-| [`deny_unknown_fields` comes off before a catch-all](bugs/default-swallows-catch-all.md) | Falls. The rows look alike, but the builds do not | Record that among the restrictions too, and refuse the build at any schema until `roost retire` |
+| [A map that only 0.3.0 has run](bugs/rollback-erases-flattened-map.md) | Falls. No higher schema can have dropped a member at schema 1 | Hold up such writes at schema 1, as [for catch-alls](bugs/default-swallows-catch-all.md). Past that, the wait would cost one `roost retire`, as for early releases' rows. **Built** for schema 1 |
+| [`Value` in place of `Json`](bugs/value-rounds-stored-json.md) | There is none, and no attempt | Have `Json` mark its schema, record that among the restrictions, and refuse the change. **Built** |
+| [`deny_unknown_fields` comes off before a catch-all](bugs/default-swallows-catch-all.md) | Falls. The rows look alike, but the builds do not | Record that among the restrictions too, and refuse the build at any schema until `roost retire`. **Built** past schema 1, since rows wait at schema 1 |
 | [A file from 0.3.0 lacks its spans](bugs/import-outruns-its-spans.md#still-open-files-that-030-took) | Falls. A refusal that an operator can lift leaves the file restorable | Refuse such a file with an expiring class until the operator confirms the spans, as for a file from the future. At the least, refuse one with objects that had already expired by today's span when it was taken |
 | With the old SDK, [an `update` erases a cell](bugs/update-in-place-erases-cell.md), or [a `#` field is forgotten](bugs/private-field-is-forgotten.md) | Stands. Real attempts stopped right programs | None |
 | [A metro is lost for good](partial-exports.md#what-no-restore-can-know) | Stands for the loss, and falls for the repeat | The export names the doubtful messages. Import those as failed work, to be retried or discarded |
@@ -35,10 +35,10 @@ An argument **stands** if the only safe behaviour would break plain use. It **fa
 | [An operator ends the wait of old disks](bugs/two-owners-after-lost-writes.md#after-the-order) | Stands. The default already waits | None |
 | [An empty id's time goes back](bugs/time-goes-back-after-refusal.md#what-is-left) | Stands for the jump | Its file has two untried fixes for the 250 ms |
 | [Two visitors send one key](bugs/visitors-share-keys.md) | Stands | None |
-| [A handler ignores its key](bugs/repeated-put-applies-twice.md) | Stands for a first run that was cut short. A real attempt failed | Store the response of a run that ended after a write with no key, and give it to repeats. No single write is skipped, which is what broke the attempt. Each keyed PUT would cost a lookup |
+| [A handler ignores its key](bugs/repeated-put-applies-twice.md) | Stands for a first run that was cut short. A real attempt failed | Store the response of a run that ended after a write with no key, and give it to repeats. No single write is skipped, which is what broke the attempt. Each keyed PUT would cost a lookup. **Not built:** its file has the harm to plain use |
 | [A route with no version header](bugs/edge-snapshot-goes-backwards.md) | Stands | None |
-| [A flattened `None`](bugs/flattened-none-reads-as-some.md) | Stands for stored rows. A real attempt failed | Refuse a build that gains such a type, which stops no app that already has one |
-| [`on_leave` reads another value](bugs/work-read-as-another-value.md) | Falls. The stored text could say how its build read it | Store a fingerprint of the arguments as that build writes them back, and check only those that it read whole |
+| [A flattened `None`](bugs/flattened-none-reads-as-some.md) | Stands for stored rows. A real attempt failed | Refuse a build that gains such a type, which stops no app that already has one. **Built** for stored fields |
+| [`on_leave` reads another value](bugs/work-read-as-another-value.md) | Falls. The stored text could say how its build read it | Store a fingerprint of the arguments as that build writes them back, and check only those that it read whole. **Built,** with the text in place of a fingerprint |
 | [A second charge at a server that cannot list](bugs/unlisted-halls-charge-twice.md) | Stands for an operator's false word. Falls for a hall made before `finish-upgrade`, if this release ran the import | Refuse a whole import until the upgrade is finished. A new cluster would never meet that refusal |
 | [Other apps get new effect keys](payments-across-a-restore.md) | Stands | None |
 | [A copy refunds its live original's sales](bugs/lost-charges-wait-for-an-audit.md) | Falls | [Ask the operator](#one-word-after-a-restore) |

@@ -14,6 +14,9 @@ The reader can ask only the running build, and the bytes do not say which build 
 
 **Why it stays.** `None` and some build's `Some` can be the same bytes, so one of them must be misread. Apps have always read `Some` there, and to fail the turn would stop them at their upgrade.
 
-**Cost.** None, since serde reads it as under 0.3.0.
+**What is refused.** `#[data]` marks such a type, and a build in which a stored field gains one is refused, as [a hazard](value-rounds-stored-json.md). A field that has had one may keep it, or gain another.
+A cluster's first build is not refused, since it may be there to take the app's own export. Nor are arguments, or types that derive their schema without `#[data]`.
+
+**Cost.** A program that adds such a member must flatten the struct itself. serde reads it as under 0.3.0, so no turn pays.
 
 **Tests.** `flattened_options` in the SDK, with `known_bug_a_flattened_none_is_read_as_none`.

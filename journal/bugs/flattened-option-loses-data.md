@@ -19,6 +19,10 @@ Found by a model tester of apps, in two runs of two on real processes for each o
 
 **Cost.** One more parse and write of the value, which was not timed. A write pays it if the type may leave a member out or has integer keys. A read pays it if the type has an untagged enum, or an optional member that shows neither an `Option` nor a default. Rows that already misread now get 503.
 
-**Left.** After eight different values of one member prove to be read, the rest of that row's are trusted. A [flattened `None`](flattened-none-reads-as-some.md) and [a catch-all variant](default-swallows-catch-all.md) have their own entries.
+**A bound that lost data.** Each proof reads the whole row, so after eight different values of one member had proved to be read, the rest were trusted. A ninth that was ignored was then dropped.
+Simply to hold up rows past that bound would stop any list of nine items with an alias. So later values are proved in an excerpt, in which each list and map on the way holds only that item. A member whose own name is written in place of its alias needs no proof.
+Those proofs may cover 16 MiB for one value, and then the row waits. That takes, say, 800 skipped values beside 20 kB of other members. Each costs two parses of its excerpt, which was not timed.
 
-**Tests.** `ignored_members` in the SDK. Five failed without the fix, and the sixth is a control.
+A [flattened `None`](flattened-none-reads-as-some.md) and [a catch-all variant](default-swallows-catch-all.md) have their own entries.
+
+**Tests.** `ignored_members` in the SDK. Five failed without the fix, and the sixth is a control. The last two are for the bound.

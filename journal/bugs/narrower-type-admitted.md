@@ -12,7 +12,7 @@ Other ranges and lengths are left out, since they come from attributes that serd
 **What stays.** A type whose schema shows no limit: `SocketAddr`, one with `try_from`, or a newtype that is a map's key. So it is with a new member whose name an entry of a flattened map has used for another type.
 Only the type's code knows what it refuses. To tell at a deploy, a node would have to read every row, and the older build could write another just after that.
 
-Nor does a schema tell `Json` from `serde_json::Value`, which rounds long numbers in a rewrite. A model tester saw that once. No fix has been tried, and a second `known_bug_` test shows it.
+[`Value` in place of `Json`](value-rounds-stored-json.md) has its own entry.
 
 **Cost.** A record of 0.3.0 has no limits. If such a type is in a field that the build at `finish-upgrade` lacks, the build that brings the field back needs a higher schema.
 

@@ -25,6 +25,7 @@ decide whether a trusted write ran. A skipped write in a correct app is worse th
 | A key for each write | A handler holds a seat, fails, and releases it. Its repeat would be told that it holds the seat |
 | The arguments in the key | A write with a timestamp would apply twice, and the count above would still stop at 2 |
 | All headers in the key | It mends only the third row |
+| Store the response of a run that ended, and give it to repeats | A client repeats when its gateway dies or is slow, so the first run has often not ended, and would still write twice. The repeat may reach any node, so each keyed PUT would need a read and a durable write of some other object, and fail while that is out of reach. And a handler that checks a cookie or a PIN would not run, so its answer would go to whoever sent the key |
 
 Only the handler knows which of its writes are the same across copies, and `.key` is how it says so.
 

@@ -17,7 +17,10 @@ To record those two as `*` would have let reads go on. But nodes of 0.3.0 would 
 **A second pass** closed two ways in for a client's value, both found by a model's reading. A body that an edge handler read with no type was not searched for entries. And a client's argument was not searched for those of the two hidden forms.
 Both now wait. After such a rollback, any unknown member of that struct counts as an entry.
 
-**Left.** If only 0.3.0 ever ran the build with one of those forms, nothing records it. We weighed holding up every write that meets an unknown member beside an enum, and did not build it.
-A higher schema may rightly have dropped that member, so it would stop right apps as they upgrade, and it would add a search to each read of a tagged enum. A `known_bug_` test shows the loss.
+**A third pass.** If only 0.3.0 ever ran the build with one of those forms, nothing records it. We had thought that a higher schema might rightly have dropped the member, but a reviewing model saw that none has at schema 1.
+There, a write now waits if it meets any unknown member inside an enum that is flattened or has a tag, and `roost retire` takes such names.
+For a type with such an enum, each read or overwrite of a row costs one more parse and write. That was not timed. A member that an earlier build only wrote there needs retiring too.
+
+**Left.** Past schema 1, the same wait would stop the writes of right apps as they upgrade, if a migration has dropped a required member of a variant and left the rows. It was not built, and a `known_bug_` test shows the loss.
 
 **Tests.** `flattened_maps` in the SDK. Four failed without the fix, and the fifth is a control.

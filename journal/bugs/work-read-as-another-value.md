@@ -18,8 +18,11 @@ Found by a model tester of apps, in three runs of three on real processes.
 - Nonsense reads the same as an alias of the `#[serde(other)]` variant, so such work was kept. `#[data]` now lists those aliases.
 - A conversion from a tuple was kept if the argument had an untagged enum anywhere. Now the type must also be able to write an array at that place.
 
-**What stays.** `on_leave` gets none of the other three checks. A client may join with an unknown word, a long number or a repeat, and to keep that work would leave it present with no deploy at all. The stored text does not say how its own build read it.
-A list that an untagged enum's set only puts in another order still runs, since a hash set's own order can change too.
+**`on_leave` at first got none of the other three checks.** A client may join with an unknown word, a long number or a repeat, and to keep that work would leave it present with no deploy at all.
+A reviewing model saw that the row could say how its own build read the arguments. It now holds them as that build writes them back, and that text gets the checks of any work. A fingerprint would show a change, but not whether it is only an alias or a new member.
+Visitors who join before `finish-upgrade` have no such text. It about doubles the arguments in a visitor's row, and costs a join two more parses of them. Not timed.
+
+**What stays.** A list that an untagged enum's set only puts in another order still runs, since a hash set's own order can change too.
 
 **Cost.** Work whose argument is a plain enum is now read and written once more, as that with a struct already was. Not timed. A type that converts an array to a struct by hand must show that in its schema. A join that gives a list for a struct gets 400, and the `on_leave` of one that 0.3.0 let in is kept.
 

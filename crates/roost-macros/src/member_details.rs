@@ -1,5 +1,5 @@
 //! Tells a `#[data]` type's schema what schemars leaves out of its members: their `#[serde(alias)]`es,
-//! how wide the integer keys of their maps are, and which variants hold any value.
+//! how wide the integer keys of their maps are, which variants hold any value, and what is flattened.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
@@ -12,7 +12,7 @@ const READ_OTHERWISE: &str = "skip skip_deserializing with deserialize_with";
 pub fn declare(item: TokenStream) -> TokenStream {
     let Ok(mut parsed) = syn::parse2::<DeriveInput>(item.clone()) else { return item };
     if let Data::Enum(it) = &mut parsed.data {
-        let others = it.variants.iter().filter(|it| it.attrs.iter().any(says_other));
+        let others = it.variants.iter().filter(|it| it.attrs.iter().any(|it| says(it, "other")));
         for alias in others.flat_map(|it| &it.attrs).flat_map(aliases_in) {
             let transform = quote!(::roost_sdk::glue::with_alias_of_other(#alias));
             parsed.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
@@ -25,6 +25,8 @@ pub fn declare(item: TokenStream) -> TokenStream {
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
     }
+    // The members of such a type need have no schema.
+    let is_converted = has_any(&parsed.attrs, "from try_from with schema_with");
     let fields: Vec<&mut Field> = match &mut parsed.data {
         Data::Struct(it) => it.fields.iter_mut().collect(),
         Data::Enum(it) => it.variants.iter_mut().flat_map(|it| &mut it.fields).collect(),
@@ -34,6 +36,15 @@ pub fn declare(item: TokenStream) -> TokenStream {
         for alias in Vec::from_iter(field.attrs.iter().flat_map(aliases_in)) {
             let transform = quote!(::roost_sdk::glue::with_alias(#alias));
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
+        }
+        if field.attrs.iter().any(|it| says(it, "flatten"))
+            && !has_option(field, READ_OTHERWISE)
+            && !has_option(field, "schema_with")
+            && !is_converted
+        {
+            let kind = &field.ty;
+            let transform = quote!(::roost_sdk::glue::mark_if_always_some::<#kind>);
+            parsed.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
         if may_have_keys(field) {
             let kind = &field.ty;
@@ -55,7 +66,11 @@ fn may_have_keys(field: &Field) -> bool {
 }
 
 fn has_option(field: &Field, list: &str) -> bool {
-    let attributes = field.attrs.iter().filter(|it| !it.path().is_ident("doc"));
+    has_any(&field.attrs, list)
+}
+
+fn has_any(attributes: &[Attribute], list: &str) -> bool {
+    let attributes = attributes.iter().filter(|it| !it.path().is_ident("doc"));
     attributes.flat_map(words_in).any(|word| is_among(list, &word))
 }
 
@@ -69,10 +84,10 @@ fn is_among(list: &str, word: &str) -> bool {
     list.split(' ').any(|it| it == word)
 }
 
-fn says_other(attribute: &Attribute) -> bool {
+fn says(attribute: &Attribute, option: &str) -> bool {
     let Meta::List(options) = &attribute.meta else { return false };
-    let is_other = |token| matches!(token, TokenTree::Ident(it) if it == "other");
-    options.path.is_ident("serde") && options.tokens.clone().into_iter().any(is_other)
+    let is_it = |token| matches!(token, TokenTree::Ident(it) if it == option);
+    options.path.is_ident("serde") && options.tokens.clone().into_iter().any(is_it)
 }
 
 fn aliases_in(attribute: &Attribute) -> Vec<TokenTree> {

@@ -90,6 +90,6 @@ impl JsonSchema for Json {
     }
 
     fn json_schema(_: &mut SchemaGenerator) -> Schema {
-        true.into()
+        crate::shape::schema_of_exact_json()
     }
 }

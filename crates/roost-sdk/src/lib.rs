@@ -71,7 +71,8 @@ pub mod glue {
     pub use crate::events::NoEvents;
     pub use crate::outcome::read_outcome;
     pub use crate::shape::describe::{
-        list_words_together, mark_if_any, with_alias, with_alias_of_other, with_keys,
+        list_words_together, mark_if_always_some, mark_if_any, with_alias, with_alias_of_other,
+        with_keys,
     };
     pub use crate::state::{Draft, Field, FieldType};
 }

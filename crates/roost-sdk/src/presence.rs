@@ -23,6 +23,7 @@ use crate::class::{
 use crate::fingerprint::fingerprint;
 use crate::ordered::Ordered;
 use crate::runtime::{Call, Invocation, MethodKind, Rows, Timer};
+use crate::shape::{Carried, Obstacle};
 use crate::state::{Draft, Field, FieldType};
 use crate::{Caller, Cell, Failure, Table, limits};
 
@@ -103,7 +104,13 @@ struct Visitor {
     visits: u64,
     on_leave: String,
     args: String,
+    /// What the build under which it joined made of `args`, which may have had an unknown word, say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    read_as: Option<String>,
 }
+
+/// The arguments of the class's method of that name.
+type ArgumentsOf<'a> = &'a dyn Fn(&str) -> &'static [Carried];
 
 /// Runs one of the class's own methods within this turn.
 type RunHook<'a> = &'a dyn Fn(&Call) -> Result<MethodKind, Failure>;
@@ -111,6 +118,7 @@ type RunHook<'a> = &'a dyn Fn(&Call) -> Result<MethodKind, Failure>;
 struct Presence<'a> {
     invocation: &'a Invocation<'a>,
     draft: &'a Draft,
+    arguments_of: ArgumentsOf<'a>,
     /// The version since which each has stood, which no other shares.
     leases: Table<u64, u64>,
     /// Visitors' names, by that version and the visit.
@@ -151,9 +159,10 @@ pub fn hook_of(call: &Call, rows: Arc<dyn Rows>) -> Option<Call> {
 pub(crate) fn take_step(
     invocation: &Invocation<'_>,
     draft: &Rc<Draft>,
+    arguments_of: ArgumentsOf<'_>,
     run: RunHook<'_>,
 ) -> Result<EncodedResult, Failure> {
-    let mut presence = Presence::open(invocation, draft);
+    let mut presence = Presence::open(invocation, draft, arguments_of);
     presence.end_restored_leases();
     let mut since = None;
     match parse(&invocation.call.args)? {
@@ -178,11 +187,16 @@ pub(crate) fn take_step(
 }
 
 impl<'a> Presence<'a> {
-    fn open(invocation: &'a Invocation<'a>, draft: &'a Rc<Draft>) -> Self {
+    fn open(
+        invocation: &'a Invocation<'a>,
+        draft: &'a Rc<Draft>,
+        arguments_of: ArgumentsOf<'a>,
+    ) -> Self {
         let field = |nth: usize| Field::new(draft, &FIELDS[nth]);
         Self {
             invocation,
             draft,
+            arguments_of,
             leases: field(0).into(),
             visits: field(1).into(),
             visitors: field(VISITORS_FIELD).into(),
@@ -223,7 +237,8 @@ impl<'a> Presence<'a> {
             Some(visitor) => visitor,
             None => match run(&Call { method, args: args.clone().into() })? {
                 MethodKind::Join { on_leave } => {
-                    Visitor { visits: 0, on_leave: on_leave.into(), args }
+                    let read_as = self.reading_of(on_leave, &args);
+                    Visitor { visits: 0, on_leave: on_leave.into(), args, read_as }
                 }
                 _ => return Err(Failure::NoSuchMethod),
             },
@@ -240,6 +255,21 @@ impl<'a> Presence<'a> {
             self.visits.insert(&(since, visit), &name);
         }
         Ok(since)
+    }
+
+    /// `None` if even this build would misread it, so that a visitor can always leave under its own.
+    fn reading_of(&self, on_leave: &str, args: &str) -> Option<String> {
+        if self.invocation.rows.may_be_read_by_0_3() {
+            return None;
+        }
+        let call = Call { method: on_leave.into(), args: args.to_owned().into() };
+        let read_as = Carried::rewrite_call((self.arguments_of)(on_leave), &call)?;
+        self.find_misread(on_leave, &read_as).is_none().then_some(read_as)
+    }
+
+    fn find_misread(&self, on_leave: &str, read_as: &str) -> Option<Obstacle> {
+        let call = Call { method: on_leave.into(), args: read_as.to_owned().into() };
+        Carried::find_misread((self.arguments_of)(on_leave), self.invocation.class, &call)
     }
 
     fn extend(&self, Lease { name, lasts }: Lease, since: u64) {
@@ -271,7 +301,10 @@ impl<'a> Presence<'a> {
     }
 
     fn leave(&mut self, name: &str, run: RunHook<'_>) -> Result<(), Failure> {
-        if let Some(Visitor { visits: 0, on_leave, args }) = self.visitors.get(name) {
+        if let Some(Visitor { visits: 0, on_leave, args, read_as }) = self.visitors.get(name) {
+            if let Some(misread) = read_as.and_then(|it| self.find_misread(&on_leave, &it)) {
+                return Err(misread.failure());
+            }
             self.visitors.remove(name);
             run(&Call { method: on_leave, args: args.into() })?;
         }

@@ -392,6 +392,8 @@ fn run_special(
             result
         })
     };
+    let hook_named = |name: &str| class.methods.iter().find(|it| it.name == name);
+    let arguments_of = |name: &str| hook_named(name).map_or(&[][..], |it| (it.arguments)());
     match method.kind {
         MethodKind::Plain => run_to(Ending::Result),
         MethodKind::Topic => run_to(Ending::Listening),
@@ -403,9 +405,8 @@ fn run_special(
             "`{}` runs as a visitor joins: attend it, or watch it over HTTP",
             method.name
         ))),
-        MethodKind::Presence => presence::take_step(invocation, draft, &|call| {
-            let hook = class.methods.iter().find(|it| it.name == call.method);
-            let hook = hook.ok_or(Failure::NoSuchMethod)?;
+        MethodKind::Presence => presence::take_step(invocation, draft, &arguments_of, &|call| {
+            let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
             let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
             // A join is checked as its leaving will be, so nobody enters who could not leave.
             check_call(name, hook, &invocation, gaps, Author::Visitor)?;

@@ -85,6 +85,25 @@ impl Carried {
         })
     }
 
+    /// A client's arguments as this build would write them. `None` unless they are of Rust types.
+    pub(crate) fn rewrite_call(arguments: &[Self], call: &Call) -> Option<String> {
+        let given = text::members(str::from_utf8(call.args.trim_ascii()).ok()?)?;
+        let rewritten = Vec::from_iter(given.into_iter().filter_map(|(name, value)| {
+            let rewrite = arguments.iter().find(|it| it.name == name)?.views.rewrite?;
+            Some((name, rewrite(value)?))
+        }));
+        (!rewritten.is_empty()).then(|| text::object(rewritten))
+    }
+
+    /// An argument that some build wrote, and that this one would read as another value.
+    pub(crate) fn find_misread(arguments: &[Self], class: &str, call: &Call) -> Option<Obstacle> {
+        text::members(str::from_utf8(&call.args).ok()?)?.into_iter().find_map(|(name, value)| {
+            let views = &arguments.iter().find(|it| it.name == name)?.views;
+            let path = || format!("{}.{name}", method_path(class, &call.method));
+            views.misreads(value.as_bytes(), Author::Build).then(|| Obstacle::Misread(path()))
+        })
+    }
+
     pub(crate) fn find_in_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Option<Obstacle> {
         self.find(|| effect_path(name), json, gaps, Author::Build)
     }

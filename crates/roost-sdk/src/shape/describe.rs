@@ -5,7 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use super::schema::{
-    list_words_together, mark_if_any, with_alias, with_alias_of_other, with_keys,
+    list_words_together, mark_if_always_some, mark_if_any, with_alias, with_alias_of_other,
+    with_keys,
 };
 
 /// A cell, a table or a list.

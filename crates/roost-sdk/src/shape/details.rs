@@ -51,16 +51,22 @@ impl Description {
     }
 
     pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views, key: &[KeyText]) {
-        let (_, facts) = self.details.rows.get_mut(class).expect("the manifest has every class");
+        let (schema, facts) =
+            self.details.rows.get_mut(class).expect("the manifest has every class");
         let path = format!("{class}.{field}");
-        facts.add(&path, views, &mut self.details.restrictions);
+        facts.add(&path, views, *schema > 1, &mut self.details.restrictions);
         facts.add_key(&path, key);
     }
 
     pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
         let (path, mut facts) = (method_path(class, method), Facts::default());
         for it in arguments {
-            facts.add(&format!("{path}.{}", it.name), &it.views, &mut Restrictions::default());
+            facts.add(
+                &format!("{path}.{}", it.name),
+                &it.views,
+                false,
+                &mut Restrictions::default(),
+            );
         }
         let declared = arguments.iter().filter(|it| it.is_declared);
         let has_facts = |own: &String| facts.paths().any(|it| it == own || is_inside(it, own));
@@ -71,7 +77,7 @@ impl Description {
 
     pub(crate) fn add_effect(&mut self, name: &str, effect: &Carried) {
         let (path, mut facts) = (effect_path(name), Facts::default());
-        facts.add(&path, &effect.views, &mut Restrictions::default());
+        facts.add(&path, &effect.views, false, &mut Restrictions::default());
         self.details.work.insert(path, facts);
     }
 
@@ -253,6 +259,7 @@ impl Details {
                 self.restrictions.replace_in(facts, &other.restrictions);
             }
         }
+        self.restrictions.take_hazards_of(&other.restrictions);
         for (path, facts) in &other.work {
             self.work.entry(path.clone()).or_default().extend(facts);
         }
@@ -327,6 +334,9 @@ impl DetailRecord {
         problems.extend(self.all.members_dropped_by(&build.details, true, retired));
         problems.extend(self.all.values_changed_by(&build.details));
         problems.extend(self.all.entries_confused_by(&build.details, true));
+        let (recorded, built) = (&self.all.restrictions, &build.details.restrictions);
+        problems.extend(recorded.rows_endangered_by(built, retired));
+        problems.extend(recorded.nones_lost_by(built, retired));
         problems
     }
 
@@ -346,6 +356,7 @@ impl DetailRecord {
         let mut problems = self.all.objections_to_rise(&later.all, retired);
         problems.extend(self.all.members_dropped_by(&later.all, has_other_builds, retired));
         problems.extend(self.all.entries_confused_by(&later.all, false));
+        problems.extend(self.all.restrictions.rows_endangered_by(&later.all.restrictions, retired));
         problems
     }
 
@@ -385,6 +396,7 @@ impl DetailRecord {
         for (_, ours, _) in self.all.shared_rows(&exported.all) {
             theirs.restrictions.replace_in(ours, &self.all.restrictions);
         }
+        theirs.restrictions.take_hazards_of(&self.all.restrictions);
         self.all.extend(&theirs);
         problems
     }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::hazards::Hazard;
 use super::restrictions::{Kind, Restrictions};
-use super::{KeyText, Member, OTHER_MEMBERS, Shape, Views, is_long_array};
+use super::{Grain, KeyText, Member, OTHER_MEMBERS, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 /// Clones share them, since a node copies its whole configuration at each change.
@@ -73,12 +74,34 @@ pub enum Rule {
 struct Sight<'a> {
     read: &'a Shape,
     written: Option<&'a Shape>,
+    /// Only a Rust type has this view.
+    exactness: Option<&'a Shape>,
     is_in_untagged: bool,
+    is_before_catch_all: bool,
+    has_migrated: bool,
 }
 
 impl<'a> Sight<'a> {
     fn into(self, read: &'a Shape, part: impl Fn(&'a Shape) -> Option<&'a Shape>) -> Self {
-        Self { read, written: self.written.and_then(part), ..self }
+        Self {
+            read,
+            written: self.written.and_then(&part),
+            exactness: self.exactness.and_then(&part),
+            ..self
+        }
+    }
+
+    fn hazard(self) -> Option<Kind> {
+        match (self.read, self.exactness?) {
+            (Shape::Any, Shape::Any) => Some(Kind::Has(Hazard::RoundsNumbers)),
+            (Shape::Any, _) => Some(Kind::Avoids(Hazard::RoundsNumbers)),
+            (Shape::Struct(_), _) if self.is_before_catch_all => match self.read.is_strict() {
+                true => Some(Kind::Avoids(Hazard::TakesFromCatchAll)),
+                // At schema 1, a row with an unknown member waits.
+                false => self.has_migrated.then_some(Kind::Has(Hazard::TakesFromCatchAll)),
+            },
+            _ => None,
+        }
     }
 }
 
@@ -117,9 +140,19 @@ fn looks_keyed_by_enum(members: &BTreeMap<String, Member>) -> bool {
 
 impl Facts {
     /// Also adds the type's restrictions to `found`.
-    pub fn add(&mut self, path: &str, views: &Views, found: &mut Restrictions) {
-        let sight =
-            Sight { read: views.shape(), written: Some(&views.written), is_in_untagged: false };
+    pub fn add(&mut self, path: &str, views: &Views, has_migrated: bool, found: &mut Restrictions) {
+        let exactness = views.rewrite.map(|_| views.read_schema.shape(Grain::Exactness));
+        let sight = Sight {
+            read: views.shape(),
+            written: Some(&views.written),
+            exactness: exactness.as_ref(),
+            is_in_untagged: false,
+            is_before_catch_all: false,
+            has_migrated,
+        };
+        if views.rewrite.is_some() && views.read_schema.reads_none_as_some() {
+            found.add(path, "", Kind::Has(Hazard::ReadsNoneAsSome));
+        }
         self.add_at(path, "", sight, found);
     }
 
@@ -156,6 +189,9 @@ impl Facts {
             }
             other => form(other).map(Fact::Declared),
         });
+        if let Some(kind) = sight.hazard() {
+            found.add(path, way, kind);
+        }
         match sight.read {
             Shape::Option(inner) => self.add_at(path, way, sight.into(inner, inside), found),
             Shape::List { item: inner, .. } | Shape::Map { value: inner, .. } => {
@@ -172,10 +208,15 @@ impl Facts {
                 spot.insert(Fact::Declared(sight.read.to_string()));
                 sight.is_in_untagged |= sight.read.is_untagged();
                 for (name, variant) in variants {
-                    let sight = sight.into(variant, |it| match it {
+                    let position = |name: &str| name.parse::<usize>().ok();
+                    let mut later = variants.iter().filter(|it| position(it.0) > position(name));
+                    let is_before_catch_all =
+                        sight.read.is_untagged() && later.any(|it| it.1.has_catch_all());
+                    let mut sight = sight.into(variant, |it| match it {
                         Shape::Enum { variants, .. } => variants.get(name),
                         _ => None,
                     });
+                    sight.is_before_catch_all |= is_before_catch_all;
                     self.add_at(path, &format!("{way}/{name}"), sight, found);
                 }
             }

@@ -12,7 +12,7 @@ impl ShapeRecord {
     pub fn hidden_members_retired_in(&self, exported: &Self) -> Vec<(String, Option<String>)> {
         let is_hidden = |path: &&String| {
             self.details.as_ref().is_some_and(|details| details.hides(path))
-                || self.retirement_of_unseen(path).is_some()
+                || self.may_be_unseen(path)
         };
         let with_class = |path: &String| {
             let class = self.classes.keys().find(|class| is_inside(path, class));

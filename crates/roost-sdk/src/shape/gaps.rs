@@ -139,6 +139,10 @@ impl Gaps {
         self.outdated_classes.contains(class)
     }
 
+    pub(crate) fn has_migrated(&self, class: &str) -> bool {
+        self.migrated_classes.contains(class)
+    }
+
     pub(crate) fn was_hidden(&self, class: &str, field: &str) -> bool {
         self.once_hidden.get(class).is_some_and(|fields| fields.contains(field))
     }

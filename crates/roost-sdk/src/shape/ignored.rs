@@ -6,13 +6,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde_json::json;
+
+use super::excerpt::{Cut, Excerpt, around};
 use super::{Place, Shape, Views, text};
 
 /// No plain type takes this.
 const SPOILT: &str = r#"[[["\u0000"]],0]"#;
 
-/// Each proof reads the whole value again. A member that has passed this many is taken to be read.
-const MAX_PROOFS: usize = 8;
+/// This many of a member's values are proved by reading the whole value again, and the rest by excerpts.
+const WHOLE_PROOFS: usize = 8;
+
+/// Bounds the text of those later proofs. A member that is then left unproved counts as ignored.
+const MAX_PROOF_BYTES: usize = 16 << 20;
 
 /// Reads JSON as some type, and writes what it has read.
 pub(super) type Rewrite = fn(&str) -> Option<String>;
@@ -73,8 +79,17 @@ impl Views {
         let kept = rewrite(whole).filter(|kept| kept != whole)?;
         let places = [self.shape(), &self.written].map(Place::at_root);
         let (has_migrated, proved) = (has_migrated(), BTreeMap::new());
-        Search { whole, rewrite, rewritten: &kept, is_excused, has_migrated, proved }
-            .find("", places, whole, &kept)
+        Search {
+            whole,
+            rewrite,
+            rewritten: &kept,
+            is_excused,
+            has_migrated,
+            proved,
+            excerpt: Excerpt::default(),
+            spent_bytes: 0,
+        }
+        .find("", places, whole, &kept)
     }
 }
 
@@ -87,6 +102,8 @@ struct Search<'a> {
     has_migrated: bool,
     /// By path, the values that have proved to be read.
     proved: BTreeMap<String, BTreeSet<&'a str>>,
+    excerpt: Excerpt<'a>,
+    spent_bytes: usize,
 }
 
 impl<'a> Search<'a> {
@@ -101,15 +118,20 @@ impl<'a> Search<'a> {
         if given == kept {
             return None;
         }
+        let collection = given;
         if let Some(items) = text::items(given) {
             let mut pairs = items.into_iter().zip(text::items(kept)?).enumerate();
             return pairs.find_map(|(nth, (given, kept))| {
                 let path = if read.is_tuple() { format!("{path}.{nth}") } else { path.into() };
-                self.find(&path, [read.item(), written.item()], given, kept)
+                let cut =
+                    (!read.is_tuple()).then(|| Cut { collection, start: "[".into(), part: given });
+                self.find_in(cut, |it| it.find(&path, [read.item(), written.item()], given, kept))
             });
         }
         let (mut given, kept) = (text::members(given)?, BTreeMap::from_iter(text::members(kept)?));
         let read = read.of_texts(&given);
+        let listed = given.iter().filter(|(name, _)| read.may_list_all([&name[..]]));
+        let listed = String::from_iter(listed.map(|(name, it)| format!("{}:{it},", json!(name))));
         let shared = given.iter().filter(|(name, _)| kept.contains_key(name)).count();
         let is_made_up = shared < kept.len() || shared == 0;
         // A member that is missing may have been required, which left the value to a later variant.
@@ -129,26 +151,57 @@ impl<'a> Search<'a> {
                 let should_be_kept = (is_anothers || read.surely_reads(&name))
                     && (written.may_list_all([&name[..]]) || written.may_take_any_member());
                 let kind = format!("{path}.{}", if is_listed { &name } else { "*" });
-                return (should_be_kept && self.is_ignored(kind, given))
+                let is_renamed = read.own_names_of(&name).any(|it| kept.contains_key(it));
+                return (should_be_kept && self.is_ignored(kind, given, is_renamed))
                     .then(|| format!("{path}.{name}"));
             };
             let path = if is_listed { format!("{path}.{name}") } else { path.into() };
-            self.find(&path, [read.member(&name), written.member(&name)], given, kept)
+            let start = || format!("{{{listed}{}:", json!(name));
+            let cut = (!is_listed).then(|| Cut { collection, start: start(), part: given });
+            self.find_in(cut, |it| {
+                it.find(&path, [read.member(&name), written.member(&name)], given, kept)
+            })
         })
     }
 
-    fn is_ignored(&mut self, path: String, member: &'a str) -> bool {
+    fn find_in(
+        &mut self,
+        cut: Option<Cut<'a>>,
+        find: impl FnOnce(&mut Self) -> Option<String>,
+    ) -> Option<String> {
+        let Some(cut) = cut else { return find(self) };
+        self.excerpt.push(cut);
+        let found = find(self);
+        self.excerpt.pop();
+        found
+    }
+
+    fn is_ignored(&mut self, path: String, member: &'a str, is_renamed: bool) -> bool {
         let proved = self.proved.entry(path).or_default();
-        if proved.len() >= MAX_PROOFS || !proved.insert(member) {
+        if !proved.insert(member) {
             return false;
         }
-        let spoilt = with_part_replaced(self.whole, member, SPOILT);
+        if proved.len() > WHOLE_PROOFS {
+            if is_renamed || self.is_read_in_excerpt(member) {
+                return false;
+            }
+            if !self.spend(self.whole.len()) {
+                return true;
+            }
+        }
+        let spoilt = around(self.whole, member).join(SPOILT);
         (self.rewrite)(&spoilt).is_some_and(|it| it == self.rewritten)
     }
-}
 
-/// `part` is a slice of `whole`.
-pub(super) fn with_part_replaced(whole: &str, part: &str, other: &str) -> String {
-    let start = part.as_ptr().addr() - whole.as_ptr().addr();
-    [&whole[..start], other, &whole[start + part.len()..]].concat()
+    fn is_read_in_excerpt(&mut self, member: &str) -> bool {
+        let rest = self.excerpt.around(self.whole, member);
+        let (sound, rewrite) = (rest.join(member), self.rewrite);
+        self.spend(sound.len())
+            && rewrite(&sound).is_some_and(|it| Some(it) != rewrite(&rest.join(SPOILT)))
+    }
+
+    fn spend(&mut self, bytes: usize) -> bool {
+        self.spent_bytes += bytes;
+        self.spent_bytes <= MAX_PROOF_BYTES
+    }
 }

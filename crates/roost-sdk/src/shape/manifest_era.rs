@@ -52,6 +52,13 @@ impl ShapeRecord {
     /// What to import in order to retire a member that [`Self::retire`] does not know, if rows or
     /// work that no details describe could hold it.
     pub fn retirement_of_unseen(&self, path: &str) -> Option<Self> {
+        let may_be_of_a_map =
+            self.is_within(path, Shape::may_hide_a_map) && !self.paths().contains(path);
+        (may_be_of_a_map || self.may_be_unseen(path))
+            .then(|| Self::of_retired([path.into()].into()))
+    }
+
+    pub(super) fn may_be_unseen(&self, path: &str) -> bool {
         let is_work = |work: &str| {
             let is_method = |class: &String| is_inside(work, class) && work.ends_with('(');
             work.starts_with("effect(") || self.classes.keys().any(is_method)
@@ -59,17 +66,16 @@ impl ShapeRecord {
         let is_in_work =
             self.details.is_none() && path.split_once(").").is_some_and(|it| is_work(it.0));
         let is_hidden = self.once_hidden.iter().any(|(hidden, _)| is_inside(path, hidden));
-        (is_in_work || is_hidden || self.is_in_untagged_enum(path))
-            .then(|| Self::of_retired([path.into()].into()))
+        // A variant of an untagged enum may have held members of any name.
+        is_in_work || is_hidden || self.is_within(path, Shape::is_untagged)
     }
 
-    /// One of its variants may have held members of any name.
-    fn is_in_untagged_enum(&self, path: &str) -> bool {
+    fn is_within(&self, path: &str, is_such: fn(&Shape) -> bool) -> bool {
         self.classes.iter().any(|(name, class)| {
             let fields = class.fields.iter();
             let mut places =
                 fields.flat_map(|(field, it)| it.value.places(&format!("{name}.{field}")));
-            places.any(|(shape, outer)| shape.is_untagged() && is_inside(path, &outer))
+            places.any(|(shape, outer)| is_such(shape) && is_inside(path, &outer))
         })
     }
 

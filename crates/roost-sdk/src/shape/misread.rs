@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::ignored::{Rewrite, with_part_replaced};
+use super::excerpt::around;
+use super::ignored::Rewrite;
 use super::variants::are_equal_numbers;
 use super::{Author, Place, Shape, Views, text};
 
@@ -102,7 +103,7 @@ impl<'a> Search<'a> {
             return false;
         }
         self.tried.push(word);
-        let spoilt = with_part_replaced(self.whole, word, NO_WORD);
+        let spoilt = around(self.whole, word).join(NO_WORD);
         (self.rewrite)(&spoilt).is_some_and(|it| it == self.rewritten)
     }
 }

@@ -14,9 +14,11 @@ mod compare;
 mod declared;
 pub(crate) mod describe;
 mod details;
+mod excerpt;
 mod facts;
 mod foreign_retirements;
 mod gaps;
+mod hazards;
 mod ignored;
 mod keys;
 mod manifest_era;
@@ -46,7 +48,7 @@ pub(crate) use self::gaps::Names;
 pub use self::keys::KeyText;
 pub(crate) use self::place::{Place, without_denied};
 pub use self::record::{Misfit, ShapeRecord};
-pub(crate) use self::schema::shape_of;
+pub(crate) use self::schema::{schema_of_exact_json, shape_of};
 pub(crate) use self::strays::Stray;
 pub use self::views::{Views, writes_back};
 
@@ -68,6 +70,8 @@ enum Grain {
     Manifest,
     /// Also what is marked below as a detail. Such a shape is never stored.
     Detail,
+    /// As in detail, but `Json` is told from other types that take any value.
+    Exactness,
 }
 
 /// What a build stores, and what can be asked of it.
@@ -249,6 +253,21 @@ impl Shape {
 
     fn is_untagged(&self) -> bool {
         matches!(self, Self::Enum { variants, .. } if variants.contains_key("0"))
+    }
+
+    /// Whether some object in it may have members of any name.
+    fn has_catch_all(&self) -> bool {
+        self.has(&|it| match it {
+            Self::Struct(members) => members.contains_key(OTHER_MEMBERS),
+            _ => matches!(it, Self::Any | Self::Unknown | Self::Map { .. }),
+        })
+    }
+
+    /// Whether a map could share an object with one of this enum's variants, which 0.3.0 did not record.
+    fn may_hide_a_map(&self) -> bool {
+        let Self::Enum { variants, flattened } = self else { return false };
+        let mut members = variants.values().filter_map(Self::members).flat_map(BTreeMap::values);
+        *flattened || members.any(|it| matches!(it.shape, Self::Word(_)))
     }
 
     fn is_strict(&self) -> bool {

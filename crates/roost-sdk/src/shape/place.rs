@@ -122,6 +122,11 @@ impl<'a> Place<'a> {
             .any(|it| names.clone().into_iter().all(|name| member_named(it, name).is_some()))
     }
 
+    /// The names under which candidates write the member that they read under this one.
+    pub(super) fn own_names_of(&self, name: &str) -> impl Iterator<Item = &String> {
+        self.structs().filter_map(move |it| Some(member_named(it, name)?.0))
+    }
+
     /// Whether one candidate has a member that the object lacks.
     pub(super) fn may_list_more_than(&self, object: &[(String, &str)]) -> bool {
         self.structs().flat_map(BTreeMap::keys).any(|name| object.iter().all(|it| it.0 != *name))

@@ -279,7 +279,7 @@ impl ShapeRecord {
     }
 
     /// The path of each field and member that some build has shown.
-    fn paths(&self) -> BTreeSet<String> {
+    pub(super) fn paths(&self) -> BTreeSet<String> {
         let mut paths = self.details.as_ref().map(DetailRecord::member_paths).unwrap_or_default();
         paths.extend(self.classes.iter().flat_map(|(name, it)| places(name, &it.fields)));
         paths

@@ -1,5 +1,5 @@
-//! What a stored Rust type never writes, which values of its JSON type it cannot read, and which names
-//! its flattened maps do not take.
+//! What a stored Rust type never writes, which values of its JSON type it cannot read, which names its
+//! flattened maps do not take, and which [hazards](Hazard) it has.
 //!
 //! Unlike facts, these are no part of a build's digest, since 0.3.0 knows the same build without them.
 //! A cluster records them from wire version 7 on, for each place as the last build that has it says.
@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::facts::Facts;
+use super::hazards::Hazard;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restrictions(BTreeSet<Restriction>);
@@ -30,6 +31,9 @@ pub enum Kind {
     Only(String),
     /// A flattened map takes every member but these.
     MapBeside(BTreeSet<String>),
+    /// This and the next stand until a build says the opposite, even past a higher schema.
+    Has(Hazard),
+    Avoids(Hazard),
 }
 
 impl Restriction {
@@ -38,7 +42,17 @@ impl Restriction {
             Kind::NeverWrites(name) => facts.has_member(&self.path, &self.way, name),
             Kind::Only(_) => facts.has_place(&self.path, &self.way),
             Kind::MapBeside(_) => facts.may_have_map(&self.path, &self.way),
+            Kind::Has(_) | Kind::Avoids(_) => false,
         }
+    }
+
+    fn opposite(&self) -> Option<Self> {
+        let kind = match self.kind {
+            Kind::Has(hazard) => Kind::Avoids(hazard),
+            Kind::Avoids(hazard) => Kind::Has(hazard),
+            _ => return None,
+        };
+        Some(Self { kind, ..self.clone() })
     }
 }
 
@@ -55,6 +69,38 @@ impl Restrictions {
     pub fn replace_in(&mut self, facts: &Facts, built: &Self) {
         self.0.retain(|it| !it.is_about(facts));
         self.0.extend(built.0.iter().filter(|it| it.is_about(facts)).cloned());
+    }
+
+    /// Lets `built` stand for each hazard of which it says anything.
+    pub fn take_hazards_of(&mut self, built: &Self) {
+        for (it, opposite) in built.0.iter().filter_map(|it| Some((it, it.opposite()?))) {
+            self.0.remove(&opposite);
+            self.0.insert(it.clone());
+        }
+    }
+
+    /// A sentence for each hazard that `built` has where rows were stored without it.
+    pub fn rows_endangered_by(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
+        built.objections_to_hazards(|it| {
+            !retired.contains(&it.path) && it.opposite().is_some_and(|it| self.0.contains(&it))
+        })
+    }
+
+    /// A sentence for each field in which only `built` would misread its own `None`.
+    pub fn nones_lost_by(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
+        built.objections_to_hazards(|it| {
+            it.kind == Kind::Has(Hazard::ReadsNoneAsSome)
+                && !self.0.contains(it)
+                && !retired.contains(&it.path)
+        })
+    }
+
+    fn objections_to_hazards(&self, counts: impl Fn(&Restriction) -> bool) -> BTreeSet<String> {
+        let objection = |it: &Restriction| match it.kind {
+            Kind::Has(hazard) if counts(it) => Some(hazard.objection_at(&it.path)),
+            _ => None,
+        };
+        self.0.iter().filter_map(objection).collect()
     }
 
     /// A sentence for each member that rows with these facts may hold, and that `built` would drop.

@@ -27,6 +27,12 @@ const ALIASES_OF_OTHER: &str = "x-aliases-of-other";
 /// In detail, the keyword that says what the keys of each map in a member are.
 const KEYS: &str = "x-keys";
 
+/// In detail, the keyword that marks `Json`.
+const EXACT: &str = "x-exact";
+
+/// In detail, the keyword that marks a type with a flattened option which is never read as `None`.
+const ALWAYS_SOME: &str = "x-always-some";
+
 /// Details are not stored nested, so they go on past a manifest's depth, for this many parts.
 const MAX_DEEP_PARTS: usize = 4096;
 
@@ -71,7 +77,7 @@ impl TypeSchema {
     }
 
     pub fn shape(&self, grain: Grain) -> Shape {
-        let deep_parts_left = if grain == Grain::Detail { MAX_DEEP_PARTS } else { 0 };
+        let deep_parts_left = if grain == Grain::Manifest { 0 } else { MAX_DEEP_PARTS };
         Reader { grain, whole: self, within: Vec::new(), depth: 0, deep_parts_left }
             .read(&self.root)
     }
@@ -82,6 +88,15 @@ impl TypeSchema {
         self.definitions.values().any(|it| {
             items(&it[ALIASES_OF_OTHER]).contains(&word) && it.to_string().contains(variant)
         })
+    }
+
+    pub fn reads_none_as_some(&self) -> bool {
+        fn is_marked(schema: &Value) -> bool {
+            let mut parts =
+                schema.as_object().into_iter().flat_map(Map::values).chain(items(schema));
+            schema[ALWAYS_SOME] == true || parts.any(is_marked)
+        }
+        self.definitions.values().chain([&self.root]).any(is_marked)
     }
 
     /// With its name.
@@ -154,6 +169,24 @@ pub fn mark_if_any<T: ?Sized>(schema: &mut Schema) {
     }
 }
 
+/// `#[data]` applies this to a type for each flattened member, whose type is `T`.
+pub fn mark_if_always_some<T: JsonSchema>(schema: &mut Schema) {
+    if !IS_IN_DETAIL.get() || !type_name::<T>().starts_with("core::option::Option<") {
+        return;
+    }
+    // This is made without details, so a type that contains itself does not come back here.
+    let shape = shape_of::<T>();
+    IS_IN_DETAIL.set(true);
+    let members = shape.parts().into_iter().find_map(Shape::members);
+    if members.is_some_and(|it| it.values().all(|member| !member.required)) {
+        schema.insert(ALWAYS_SOME.into(), true.into());
+    }
+}
+
+pub fn schema_of_exact_json() -> Schema {
+    if IS_IN_DETAIL.get() { schemars::json_schema!({EXACT: true}) } else { true.into() }
+}
+
 fn add_hidden_map(shape: &mut Shape, entry: &Shape) {
     match shape {
         Shape::Struct(members) => {
@@ -192,6 +225,9 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// A schema is all of its keywords at once, which is how flattened members come to be in it.
     fn read(&mut self, schema: &Value) -> Shape {
+        if self.grain == Grain::Exactness && schema[EXACT] == true {
+            return Shape::Narrowed { wide: Shape::Any.into(), values: "exact JSON".into() };
+        }
         let is_deep = self.depth >= 2 * MAX_NESTING;
         if is_deep && self.deep_parts_left == 0 {
             return Shape::Unknown;
@@ -208,7 +244,7 @@ impl Reader<'_> {
         let mut shape = parts.into_iter().reduce(|a, b| join(a, b, grain)).unwrap_or(Shape::Any);
         // A flattened map beside an enum gets only what the variant leaves.
         let entry = schema.get("unevaluatedProperties").or(schema.get(ANY));
-        if let Some(entry) = entry.filter(|&it| it != false && grain == Grain::Detail) {
+        if let Some(entry) = entry.filter(|&it| it != false && grain != Grain::Manifest) {
             add_hidden_map(&mut shape, &self.read(entry));
         }
         self.depth -= 1;
@@ -285,7 +321,7 @@ impl Reader<'_> {
     }
 
     fn read_object(&mut self, schema: &Value) -> Shape {
-        let in_detail = self.grain == Grain::Detail;
+        let in_detail = self.grain != Grain::Manifest;
         let pattern = schema["patternProperties"].as_object().and_then(|it| it.iter().next());
         let entry = entry_of(schema);
         let properties = schema["properties"].as_object();
@@ -393,7 +429,7 @@ fn join(one: Shape, other: Shape, grain: Grain) -> Shape {
         }
         (Shape::Struct(none), shape) | (shape, Shape::Struct(none)) if none.is_empty() => shape,
         (mut members @ Shape::Struct(_), rest) | (rest, mut members @ Shape::Struct(_)) => {
-            if let (Shape::Map { value, .. }, Grain::Detail) = (rest, grain) {
+            if let (Shape::Map { value, .. }, Grain::Detail | Grain::Exactness) = (rest, grain) {
                 add_hidden_map(&mut members, &value);
             }
             members

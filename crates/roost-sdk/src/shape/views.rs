@@ -33,6 +33,8 @@ pub struct Views {
     pub(crate) may_confuse_variants: bool,
     /// It is a Rust type with a struct or an enum, which serde may fill from a value of another type.
     pub(super) may_misread: bool,
+    /// The paths of a Rust type's enums beside whose variants another build may have had a map.
+    open_enums: Vec<String>,
 }
 
 impl Views {
@@ -50,7 +52,9 @@ impl Views {
             (TypeSchema::read_by::<T>(Grain::Detail), TypeSchema::written_by::<T>());
         let views = Self::new(read, written, Box::new(keeps));
         let may_misread = views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
-        Self { rewrite: Some(rewrite), may_misread, ..views }
+        let places = views.read.places("").into_iter();
+        let open_enums = places.filter(|it| it.0.may_hide_a_map()).map(|it| it.1).collect();
+        Self { rewrite: Some(rewrite), may_misread, open_enums, ..views }
     }
 
     /// Makes each type's views only once.
@@ -79,6 +83,7 @@ impl Views {
         Self {
             rewrite: None,
             may_misread: false,
+            open_enums: Vec::new(),
             risk: Risk::of(&read, &written),
             read_schema,
             written_schema,
@@ -93,6 +98,14 @@ impl Views {
     /// What the type reads.
     pub(crate) fn shape(&self) -> &Shape {
         &self.read
+    }
+
+    pub(crate) fn has_open_enums(&self) -> bool {
+        !self.open_enums.is_empty()
+    }
+
+    pub(crate) fn is_in_open_enum(&self, member: &Stray) -> bool {
+        self.open_enums.iter().any(|it| super::is_inside(&member.path, it))
     }
 
     /// Whether the type reads the value, and writes all of it back.

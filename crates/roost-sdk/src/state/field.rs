@@ -198,6 +198,6 @@ impl Field {
     }
 
     fn is_watched(&self) -> bool {
-        self.draft.guard.watches(self.name)
+        self.draft.guard.watches(self.name, self.views)
     }
 }

@@ -42,8 +42,8 @@ impl Guard {
     }
 
     /// Whether any row of the field could hold such a member.
-    pub(super) fn watches(&self, field: &str) -> bool {
-        self.names().is_some() || self.has_no_record_of(field)
+    pub(super) fn watches(&self, field: &str, views: &Views) -> bool {
+        self.names().is_some() || self.has_no_record_of(field, views)
     }
 
     /// For a row that the turn reads or overwrites.
@@ -58,7 +58,7 @@ impl Guard {
                 self.met.get_or_init(|| path.into());
             }
         }
-        if !self.has_no_record_of(field) {
+        if !self.has_no_record_of(field, views) {
             return;
         }
         let Some(strays) = views.strays_in(json) else { return };
@@ -75,8 +75,11 @@ impl Guard {
         if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null) {
             stop(path);
         }
+        let may_be_anothers = |it: &Stray| {
+            gaps.is_outdated(class) || self.may_lack_a_map(views) && views.is_in_open_enum(it)
+        };
         if let Some(path) = find(&|it| {
-            may_be_renamed(it) || is_back(it) || is_unrecorded(it) && gaps.is_outdated(class)
+            may_be_renamed(it) || is_back(it) || is_unrecorded(it) && may_be_anothers(it)
         }) {
             self.met.get_or_init(|| path);
         }
@@ -115,10 +118,16 @@ impl Guard {
         self.gaps.stored_in(self.class)
     }
 
-    fn has_no_record_of(&self, field: &str) -> bool {
+    /// 0.3.0 recorded no map beside a variant. Past schema 1, an entry looks like a member that was dropped.
+    fn may_lack_a_map(&self, views: &Views) -> bool {
+        views.has_open_enums() && !self.gaps.has_migrated(self.class)
+    }
+
+    fn has_no_record_of(&self, field: &str, views: &Views) -> bool {
         let Self { class, gaps, .. } = self;
         (gaps.was_hidden(class, field)
             || gaps.is_outdated(class)
+            || self.may_lack_a_map(views)
             || gaps.returns.has_any_in(class, field))
             && !self.is_migrating.get()
     }

@@ -229,16 +229,17 @@ fn so_does_an_argument_whose_map_is_beside_an_enum_or_is_a_variant_of_any_value(
     }
 }
 
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_rollback_erases_no_entry_of_such_a_map_though_only_0_3_has_recorded_it() {
+/// Why the build fails to rewrite the row. 0.3.0 described one with a map just as it did this one.
+fn failure_after_0_3(app: App, row: Value, retired: Option<&str>) -> Option<Failure> {
     let mut key = b"things\0".to_vec();
     KeyRef::encode(&1_u8, &mut key);
-    let row = (key.into(), r#"{"Sold":7,"wheelchair":"yes"}"#.into());
-    // 0.3.0 described the build with the map just as it did this one.
+    let row = (key.into(), row.to_string().into());
     let mut record = ShapeRecord::default();
-    let (app, build) = (staged::app(), staged::app().description());
+    let build = app.description();
     record.deploy(&build).unwrap();
+    if let Some(path) = retired {
+        record.import(&record.retirement_of_unseen(path).unwrap()).unwrap();
+    }
     let turn = Invocation {
         class: "shelf",
         id: "a",
@@ -246,11 +247,45 @@ fn known_bug_a_rollback_erases_no_entry_of_such_a_map_though_only_0_3_has_record
         caller: &Caller::Server("test".into()),
         time: Timestamp(0),
         version: 1,
-        schema: Some(1),
+        schema: Some(build.manifest.classes["shelf"].schema),
         rows: Arc::new(BTreeMap::<Bytes, Bytes>::from([row])),
     };
-    match app.invoke_lacking(&Arc::new(record.gaps_of(&build)), turn) {
-        Ok(_) => panic!("KNOWN BUG: the row is written without its entry"),
-        Err(failure) => assert_eq!(failure, Failure::NoSuchMethod),
+    app.invoke_lacking(&Arc::new(record.gaps_of(&build)), turn).err()
+}
+
+#[test]
+fn a_rollback_erases_nothing_of_such_a_map_though_only_0_3_has_recorded_it() {
+    let ticket = json!({"buyer": 1, "cents": 45});
+    for (app, row, path) in [
+        (staged::app as fn() -> App, json!({"Sold": 7, "wheelchair": "yes"}), "shelf.things.*"),
+        (unit::app, json!({"kind": "Other", "tip": "5"}), "shelf.things.tip"),
+        (unpaid::app, json!({"Row": {"Sold": 1, "a1": ticket}}), "shelf.things.Row.*.cents"),
+    ] {
+        assert_eq!(failure_after_0_3(app(), row.clone(), None), Some(Failure::NoSuchMethod));
+        assert_eq!(failure_after_0_3(app(), row, Some(path)), None, "{path}");
     }
+    assert_eq!(failure_after_0_3(staged::app(), json!({"Sold": 7}), None), None);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_nor_does_it_past_schema_1() {
+    #[derive(State)]
+    struct Shelf {
+        things: Table<u8, staged::Thing>,
+    }
+
+    #[class(schema = 2)]
+    impl Shelf {
+        #[roost(migrate)]
+        fn migrate(&mut self, _from: u32) {}
+
+        pub fn rewrite(&mut self) {
+            self.things.insert(&1, &self.things.get(&1).unwrap());
+        }
+    }
+
+    let row = json!({"Sold": 7, "wheelchair": "yes"});
+    let failure = failure_after_0_3(App::new().with_class::<Shelf>(), row, None);
+    assert!(failure.is_some(), "KNOWN BUG: the row is written without its entry");
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use roost_sdk::data;
 use roost_sdk::serde_json::{self, json};
+use roost_sdk::{App, State, Table, class, data};
+
+use crate::shapes::{assert_refused, hall, refusal_of_last};
 
 #[data]
 #[derive(Default)]
@@ -49,6 +51,33 @@ fn a_flattened_some_is_read_as_some() {
 fn so_is_one_that_was_stored_before_its_struct_had_a_member() {
     let ticket: Ticket = serde_json::from_str(r#"{"seat":7}"#).unwrap();
     assert_eq!(ticket.extras, Some(Extras::default()));
+}
+
+#[test]
+fn a_build_that_gains_such_an_option_is_refused() {
+    #[data]
+    struct Around<T> {
+        #[serde(flatten)]
+        inner: T,
+    }
+
+    #[data]
+    struct Address {
+        city: String,
+        earlier: Vec<Around<Option<Address>>>,
+    }
+
+    let first = || hall!({ rows: Table<u8, u8> });
+    let gaining = || hall!({ rows: Table<u8, u8>, seats: Table<u8, Ticket> });
+    let nested = hall!({ rows: Table<u8, u8>, seats: Table<u8, Vec<Around<Ticket>>> });
+    for build in [gaining(), nested] {
+        assert_refused([first(), build], "`hall.seats` has a flattened `Option`");
+    }
+    let sound = hall!({ rows: Table<u8, u8>, seats: Table<u8, (Address, Around<Extras>)> });
+    assert_eq!(refusal_of_last([first(), sound]), None);
+    let risen = hall!(schema 2 { seats: Table<u8, Ticket> });
+    let later = hall!(schema 2 { seats: Table<u8, Ticket>, gates: Table<u8, u8> });
+    assert_eq!(refusal_of_last([gaining(), first(), gaining(), risen, later]), None);
 }
 
 #[test]

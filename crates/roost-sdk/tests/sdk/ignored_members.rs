@@ -9,6 +9,7 @@ use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Outcome, State, Table, Turn, class, data};
 
 use crate::lacking_members::{WAITS, call, get, put, shelf};
+use crate::shapes::assert_refused;
 
 /// serde reads no integer key in a flattened struct.
 #[data]
@@ -245,21 +246,51 @@ fn so_does_one_that_a_strict_variant_used_to_pass_over() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_even_if_the_schema_rises_too() {
-    let transfer = json!({"iban": "DE02", "cents": 5, "last4": "1"});
-    let world = deployed([strict::app, unwritten_at_schema_2], &transfer);
-    assert_eq!(get(&world), WAITS, "KNOWN BUG: it is read as a card");
+fn past_schema_1_such_a_variant_stays_strict_until_it_is_retired() {
+    let advice = "keep `deny_unknown_fields`, or run `roost retire shelf.things` first";
+    assert_refused([strict::app(), unwritten_at_schema_2()], advice);
+    assert_refused([strict::app(), defaulted::app(), unwritten_at_schema_2()], advice);
+    let world = World::new(strict::app());
+    world.retire("shelf.things");
+    assert_eq!(world.try_deploy(unwritten_at_schema_2()), Ok(()));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_row_waits_however_many_values_are_rightly_skipped() {
+fn a_row_waits_however_many_values_are_rightly_skipped() {
     let read_after = |skipped: u8| {
         let low = (0..skipped).map(|floor| json!({"name": "bob", "floor": floor, "zip": 1}));
         let stored = low.chain([json!({"name": "ann", "floor": 50})]).collect();
         get(&deployed([lax::app, lofty::app], &stored))
     };
     assert_eq!(read_after(7), WAITS);
-    assert_eq!(read_after(8), WAITS, "KNOWN BUG");
+    assert_eq!(read_after(8), WAITS);
+    assert_eq!(read_after(10), WAITS);
+}
+
+macro_rules! towers {
+    ($($module:ident { $($floor:tt)* })*) => {$(
+        shelf! { $module,
+            #[data]
+            pub struct Thing { name: String, flats: Vec<BTreeMap<String, Flat>> }
+
+            #[data]
+            pub struct Flat { #[serde(default, $($floor)*)] floor: i32 }
+        }
+    )*};
+}
+
+towers! { with_cellars {} without_cellars { skip_serializing_if = "is_below_1" } }
+
+fn is_below_1(number: &i32) -> bool {
+    *number < 1
+}
+
+#[test]
+fn thousands_of_skipped_values_hold_a_row_up_only_if_they_cannot_all_be_proved() {
+    let builds = [with_cellars::app, without_cellars::app];
+    let flats = || (1..3000).map(|nth| (nth.to_string(), json!({"floor": -nth})));
+    let in_a_list = Value::from_iter(flats().map(|it| Value::from_iter([it])));
+    assert_goes_on(builds, json!({"name": "", "flats": in_a_list}));
+    assert_goes_on(builds, json!({"name": "", "flats": [Value::from_iter(flats())]}));
+    assert_waits(builds, json!({"name": "a".repeat(20_000), "flats": in_a_list}));
 }

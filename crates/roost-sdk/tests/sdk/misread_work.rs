@@ -237,8 +237,19 @@ fn a_visitor_that_joined_with_an_unknown_word_or_a_repeat_leaves() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_visitors_word_is_not_read_as_another() {
-    let left = leave(room!(Payment), room!(Renamed), r#""Paid""#);
-    assert_ne!(left, Ok("Declined".into()), "KNOWN BUG");
+fn a_visitors_word_number_or_list_is_not_read_as_another() {
+    let outcomes = [
+        leave(room!(Payment), room!(Renamed), r#""Paid""#),
+        leave(room!(u64), room!(Loose), "9007199254740993"),
+        leave(room!(Vec<u32>), room!(Loose), "[5, 5, 2]"),
+    ];
+    let kept = Err("this build would read `room.left().about` as another value".to_owned());
+    assert_eq!(outcomes, [(); 3].map(|()| kept.clone()));
+}
+
+#[test]
+fn a_visitor_leaves_under_a_build_that_reads_it_as_its_own_did() {
+    assert_eq!(leave(room!(Payment), room!(Aliased), r#""Paid""#).unwrap(), "Settled");
+    assert_eq!(leave(room!(Renamed), room!(Aliased), r#""Lost""#).unwrap(), "Declined");
+    assert_eq!(leave(room!(BTreeSet<u32>), room!(Loose), "[5,5]").unwrap(), "Set({5})");
 }

@@ -2,8 +2,7 @@
 
 use std::net::SocketAddr;
 
-use roost_sdk::serde_json::Value;
-use roost_sdk::{App, Json, State, Table, class};
+use roost_sdk::{App, State, Table, class};
 
 use crate::shapes::{hall, refusal_of_last};
 
@@ -14,11 +13,4 @@ fn known_bug_a_build_that_takes_fewer_values_than_its_schema_shows_is_refused() 
     assert!(refusal_of_last([first(), hall!({ seats: Table<u8, char> })]).is_some());
     let refusal = refusal_of_last([first(), hall!({ seats: Table<u8, SocketAddr> })]);
     assert!(refusal.is_some(), "KNOWN BUG: it is admitted, and cannot read most texts");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_build_that_would_round_the_long_numbers_of_any_json_is_refused() {
-    let builds = [hall!({ seats: Table<u8, Json> }), hall!({ seats: Table<u8, Value> })];
-    assert!(refusal_of_last(builds).is_some(), "KNOWN BUG: the two have one schema");
 }
