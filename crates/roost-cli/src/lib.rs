@@ -13,6 +13,7 @@ mod backup;
 mod block;
 mod demo;
 mod dev;
+mod doubts;
 mod fault;
 mod finish_upgrade;
 mod founding;
@@ -40,6 +41,7 @@ use clap::Parser;
 use roost_node::Barred;
 use roost_sdk::App;
 
+use crate::doubts::Doubts;
 use crate::remote::Targeted;
 #[doc(hidden)]
 pub use crate::upgrade_folder::consequences_of_upgrading;
@@ -47,6 +49,14 @@ pub use crate::upgrade_folder::consequences_of_upgrading;
 /// Live, single-writer objects that sit near their users and are durable in three sites.
 #[derive(Parser)]
 #[command(name = "roost", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    doubts: Doubts,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Run an on-sale on a local cluster, kill a site midway, and check every answer
     Demo,
@@ -136,8 +146,10 @@ enum Command {
 
 /// Runs the command line of this process, with `app` as what its nodes serve.
 pub fn main(app: App) -> ExitCode {
-    let ran = match Command::try_parse() {
-        Ok(command) => run(command, app),
+    let ran = match CommandLine::try_parse() {
+        Ok(CommandLine { command, doubts }) => {
+            run(command, app, &doubts).and_then(|code| doubts.settle().map(|()| code))
+        }
         Err(version) if version.kind() == clap::error::ErrorKind::DisplayVersion => {
             let build = roost_node::describe_build(&app);
             output::print(&format_args!("{version}app {build}\n")).map(|()| ExitCode::SUCCESS)
@@ -150,7 +162,7 @@ pub fn main(app: App) -> ExitCode {
     })
 }
 
-fn run(command: Command, app: App) -> Result<ExitCode> {
+fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
     raise_file_limit();
     if matches!(command, Command::Node(_) | Command::Bench(_)) {
         roost_node::make_room_for_files();
@@ -199,7 +211,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Failed(args) => block_on(objects::failed::run(args)),
         Command::Block(args) => block_on(block::block(args)),
         Command::Unblock(args) => block_on(block::unblock(args)),
-        Command::Export(args) => block_on(backup::export::run(args)),
+        Command::Export(args) => block_on(backup::export::run(args, doubts)),
         Command::Import(args) => block_on(backup::import::run(args)),
         Command::Backup(args) => block_on(backup::continuous::control::run(args)),
         Command::Get(args) => block_on(backup::continuous::get::run(args)),
@@ -237,10 +249,27 @@ mod tests {
     #[test]
     fn the_cluster_may_be_named_before_an_action_or_after_it() {
         for line in ["roost fault --dir bed heal", "roost fault heal --dir bed"] {
-            let Command::Fault(args) = Command::try_parse_from(line.split(' ')).unwrap() else {
+            let parsed = CommandLine::try_parse_from(line.split(' ')).unwrap();
+            let Command::Fault(args) = parsed.command else {
                 panic!("that is another command");
             };
             assert_eq!(args.target.dir, Some("bed".into()));
         }
+    }
+
+    #[test]
+    fn any_command_takes_a_doubt_by_name_and_fails_on_one_that_is_not_named() {
+        let parse = |line: &str| CommandLine::try_parse_from(line.split(' '));
+        let settle = |line| {
+            let doubts = parse(line).unwrap().doubts;
+            doubts.raise(doubts::Doubt::UnreadErasures, "the store is away");
+            doubts.settle()
+        };
+        settle("roost status --accept unread-erasures").unwrap();
+        settle("roost backup --accept unread-erasures stop").unwrap();
+        settle("roost backup stop --accept unread-erasures").unwrap();
+        let error = settle("roost backup stop").unwrap_err().to_string();
+        assert!(error.contains("is away") && error.contains("--accept unread-erasures"), "{error}");
+        assert!(parse("roost status --accept all").is_err());
     }
 }

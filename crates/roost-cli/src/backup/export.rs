@@ -20,6 +20,7 @@ use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use super::{export_past, export_set_aside};
+use crate::doubts::Doubts;
 use crate::objects::check_filter;
 use crate::output::printable;
 use crate::signals::StopSignals;
@@ -58,6 +59,7 @@ pub struct Args {
 
 pub async fn run(
     Args { target, file, tenant, class, plain, partial, from, at, set_aside, keys }: Args,
+    doubts: &Doubts,
 ) -> Result<()> {
     let filter = Filter { tenant, class };
     if let Some(folder) = set_aside {
@@ -91,8 +93,9 @@ pub async fn run(
     check_filter(&remote, &filter).await?;
     let erased = match plain {
         true => ErasedIds::default(),
-        false => ErasedIds::read(&remote, &keys, partial && !outage.is_empty()).await?,
+        false => ErasedIds::read(&remote, &keys, partial && !outage.is_empty(), doubts).await?,
     };
+    doubts.settle()?;
     let write = async |sink| export(&target, partial, filter, &erased, sink).await;
     write_to(&file, plain, write).await
 }

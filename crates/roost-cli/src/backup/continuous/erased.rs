@@ -13,6 +13,7 @@ use roost_node::admin::ErasureNote;
 use roost_node::config::FileHash;
 
 use super::source::Keys;
+use crate::doubts::{Doubt, Doubts};
 use crate::remote::Remote;
 
 /// For a source that an export can do without.
@@ -61,8 +62,13 @@ pub struct ErasedIds {
 }
 
 impl ErasedIds {
-    /// An export matters most while the store or a metro is away, so it goes on without those.
-    pub async fn read(remote: &Remote, keys: &Keys, lacks_shards: bool) -> Result<Self> {
+    /// The ledger and the store each have them all, and an export matters most while one is away.
+    pub async fn read(
+        remote: &Remote,
+        keys: &Keys,
+        lacks_shards: bool,
+        doubts: &Doubts,
+    ) -> Result<Self> {
         let config = &remote.config;
         let Some(plan) = config.plans_from_last().next() else { return Ok(Self::default()) };
         let notes = match lacks_shards {
@@ -72,11 +78,12 @@ impl ErasedIds {
         let has_notes = notes.is_some() && config.map.wire_7_in_force();
         let last_store = briefly(keys.reader(&plan.store, remote.dir())).await;
         if let (Err(why), false) = (&last_store, has_notes) {
-            eprintln!(
-                "Warning: the file may have erased ids' stored answers, since the erasures in {} cannot \
-                 be read: {why:#}.",
+            let reason = format!(
+                "the file may have erased ids' stored answers, since the erasures in {} cannot be \
+                 read: {why:#}",
                 plan.store
             );
+            doubts.raise(Doubt::UnreadErasures, reason);
         }
         let mut noted = BTreeMap::<_, Version>::new();
         for ErasureNote { digest, version, .. } in notes.into_iter().flatten() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use roost_client::Method;
+use roost_client::{Client, Method};
 use serde_json::Value;
 
 use super::{moment, until_backed_up};
@@ -329,7 +329,10 @@ async fn an_id_stays_erased_though_the_spare_store_is_lost() {
 }
 
 async fn erase_after_a_keyed_write(cluster: &Cluster, id: &str) {
-    let client = cluster.client("nyc1-0");
+    erase_after_a_keyed_write_by(cluster, &cluster.client("nyc1-0"), id).await;
+}
+
+async fn erase_after_a_keyed_write_by(cluster: &Cluster, client: &Client, id: &str) {
     let log = client.object("log", id);
     log.call_once::<u64>("key", "append", &serde_json::json!({"value": 1})).await.unwrap();
     log.delete().await.unwrap();
@@ -349,19 +352,29 @@ async fn a_live_export_lacks_an_erased_ids_answers_though_the_store_is_away_or_s
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_partial_export_lacks_erased_answers_without_the_ledger_and_the_store() {
+async fn a_partial_export_fails_without_both_the_ledger_and_the_store() {
     // The ledger is in one of the two.
+    let mut refusals = 0;
     for (lost, left) in [("nyc", "lon"), ("lon", "nyc")] {
         let (mut cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
-        let store = disk.path().join("store").display().to_string();
+        let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
         cluster.roost(&["backup", "start", &store]).await.ok();
-        erase_after_a_keyed_write(&cluster, &format!("erased-id@{left}1")).await;
-        fs::rename(&store, disk.path().join("away")).unwrap();
+        let (client, id) = (cluster.client(&format!("{left}1-0")), format!("erased-id@{left}1"));
+        erase_after_a_keyed_write_by(&cluster, &client, &id).await;
+        fs::rename(&store, &away).unwrap();
         cluster.kill(&[1, 2, 3, 4, 5].map(|it| format!("{lost}{it}-0"))).await;
-        let export = cluster.roost(&["export", "-", "--partial"]).await.ok();
-        assert!(!export.contains("erased-id"), "KNOWN BUG: nothing in reach tells of the erasure");
+        let line = ["export", "-", "--partial", "--accept", "unread-erasures"];
+        let export = cluster.roost(&line[..3]).await;
+        assert!(!export.printed().contains("erased-id"));
+        if let Some(error) = export.failure() {
+            refusals += 1;
+            assert!(error.contains("--accept unread-erasures"), "{error}");
+            assert!(cluster.roost(&line).await.ok().contains("erased-id"));
+            fs::rename(&away, &store).unwrap();
+            assert!(!cluster.roost(&line[..3]).await.ok().contains("erased-id"));
+        }
     }
+    assert_eq!(refusals, 1);
 }
 
 #[tokio::test]

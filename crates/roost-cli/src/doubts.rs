@@ -1,0 +1,62 @@
+//! A command that cannot vouch for its result fails, until `--accept` names the doubt.
+//!
+//! A command raises its doubts as it finds them, and settles them before each step that it cannot take
+//! back. So one run names them all, and has changed nothing. `main` settles whatever is left.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fmt::{self, Display};
+
+use anyhow::{Result, bail};
+use clap::ValueEnum;
+
+use crate::output::printable;
+
+/// Scripts hold these names. `docs/reference/commands.md` lists them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Doubt {
+    /// The result may show ids that `roost backup erase` has erased
+    UnreadErasures,
+}
+
+impl Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("each doubt has a name").get_name())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Doubts {
+    /// Go on past this doubt. A command that has one fails, and gives its name
+    #[arg(long = "accept", value_name = "DOUBT", value_delimiter = ',')]
+    #[arg(global = true, hide_possible_values = true, display_order = usize::MAX)]
+    accepted: Vec<Doubt>,
+    /// Each with its reason.
+    #[arg(skip)]
+    unsettled: RefCell<BTreeSet<(Doubt, String)>>,
+}
+
+impl Doubts {
+    /// The reason says what may be wrong with the result, and why, with no full stop.
+    pub fn raise(&self, doubt: Doubt, reason: impl Display) {
+        self.unsettled.borrow_mut().insert((doubt, printable(&reason.to_string())));
+    }
+
+    /// Fails unless every doubt so far has been accepted.
+    pub fn settle(&self) -> Result<()> {
+        let (accepted, open): (Vec<_>, Vec<_>) =
+            self.unsettled.take().into_iter().partition(|it| self.accepted.contains(&it.0));
+        if open.is_empty() {
+            accepted.iter().for_each(|(doubt, reason)| eprintln!("Accepted {doubt}: {reason}."));
+            return Ok(());
+        }
+        let reasons =
+            String::from_iter(open.iter().map(|(doubt, why)| format!("  {doubt}: {why}.\n")));
+        let mut names = Vec::from_iter(open.iter().map(|(doubt, _)| doubt.to_string()));
+        names.dedup();
+        bail!(
+            "this command cannot vouch for its result.\n{reasons}To go on anyway, add `--accept {}`",
+            names.join(",")
+        )
+    }
+}
