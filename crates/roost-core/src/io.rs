@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use roost_objects::EffectRun;
+use roost_api::runtime::{Call, Caller, Failure, Rows};
 use roost_objects::placement::Load;
-pub use roost_objects::{Agreement, Lifespans};
+pub use roost_objects::{Agreement, EffectRun, Lifespans};
 use roost_objects::{EffectTicket, backup};
-use roost_sdk::runtime::{Call, Caller, Failure, Rows};
 use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
@@ -77,7 +76,7 @@ pub enum Input {
     AcceptTime(i64),
     /// Every node runs a build with these spans, which are this build's. It holds until the next start.
     Deployed(Agreement),
-    /// The node's classes have a [later deploy](roost_sdk::runtime::Classes::latest_deploy).
+    /// The node's classes have a [later deploy](roost_api::runtime::Classes::latest_deploy).
     DeployLoaded,
 }
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use roost_objects::OwnerOutputs;
-use roost_objects::RunNews;
+use roost_api::runtime::Classes;
+use roost_objects::{OwnerOutputs, RunNews};
 use roost_raft::{Joining, ReadBarrier, Shards};
-use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
 use roost_types::background::Scheduler;
 use roost_types::cluster::{ClusterMap, MapChange};

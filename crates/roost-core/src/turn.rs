@@ -3,9 +3,11 @@
 //! A turn owns all that it reads. While a slow handler runs, the driver can go on feeding the node
 //! from another thread, so leases are kept and other objects are served.
 
+use std::sync::Arc;
+
+use roost_api::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release, Rows};
 use roost_objects::OwnerTicket;
 use roost_raft::RunnerId;
-use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
 use roost_types::trace::TraceId;
@@ -137,9 +139,8 @@ impl Handler {
         self.0.ticket.is_awaited
     }
 
-    /// The call of the class's own that it will make, if it is of a method that Roost has added.
-    pub fn inner_call(&self) -> Option<Call> {
-        roost_sdk::presence::hook_of(&self.0.call, self.0.rows.clone())
+    pub fn rows(&self) -> Arc<dyn Rows> {
+        self.0.rows.clone()
     }
 
     /// `None` if its class is compiled in.

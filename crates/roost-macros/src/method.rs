@@ -340,6 +340,8 @@ impl Method {
         quote! {
             #[doc = #doc]
             pub fn #ident(&self, #(#parameters),*) -> ::roost_sdk::#returned {
+                #[allow(unused_imports)]
+                use ::roost_sdk::glue::WithChecked as _;
                 ::roost_sdk::#returned::new(#name, ::roost_sdk::glue::Members::default() #(#members)*)
             }
         }

@@ -40,7 +40,10 @@ pub fn run_after_wait(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
 pub fn run_handler(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
     let work = MethodCall(handler.object(), handler.call(), handler.caller());
     if node.shared().blocks.has_any() {
-        let inner = || reason_to_block(node, &MethodCall(work.0, &handler.inner_call()?, work.2));
+        let inner = || {
+            let hook = roost_sdk::presence::hook_of(work.1, handler.rows())?;
+            reason_to_block(node, &MethodCall(work.0, &hook, work.2))
+        };
         if let Some(why) = reason_to_block(node, &work).or_else(inner) {
             return HandlerEnd::Blocked(why);
         }

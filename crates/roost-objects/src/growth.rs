@@ -6,7 +6,7 @@
 //! without that record a repeat could remove what was written since. So what removals add comes out
 //! of a small allowance, which lets a clean-up run again and cannot fill a disk.
 
-use roost_sdk::runtime::{Changes, Rows};
+use roost_api::runtime::{Changes, Rows};
 use roost_types::request::Request;
 use roost_types::time::Instant;
 

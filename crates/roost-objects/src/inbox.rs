@@ -1,7 +1,7 @@
 //! Routes what other shards send to the part that acts on it.
 
 use bytes::Bytes;
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 use roost_types::bugs::Bug;
 use roost_types::cluster::Slot;
 use roost_types::codec;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::runtime::Failure;
 use roost_raft::{Leader, RollCall};
-use roost_sdk::runtime::Failure;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::Job;

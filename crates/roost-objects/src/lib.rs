@@ -57,8 +57,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_api::runtime::Failure;
 use roost_raft::{LedShards, ShardEvent};
-use roost_sdk::runtime::Failure;
 use roost_storage::Storage;
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;

@@ -3,7 +3,7 @@
 //! A deleted object stays as an empty shell while it has idempotency keys, messages or effects to
 //! see through, or while its id is reserved. Only then does it retire, and nothing is left.
 
-use roost_sdk::runtime::Changes;
+use roost_api::runtime::Changes;
 use roost_storage::Patch;
 use roost_types::time::Timestamp;
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::{Classes, Rows};
+use roost_api::runtime::{Classes, Rows};
 use roost_types::ids::ObjectKey;
 use roost_types::time::Timestamp;
 use roost_types::{Code, Context};

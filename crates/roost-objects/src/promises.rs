@@ -5,7 +5,7 @@
 //! record, in the same log entry as its changes. All of this is rows, so it outlasts whatever they do.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Failure, Message};
+use roost_api::runtime::{Failure, Message};
 use roost_types::request::{Answer, Problem, Verdict};
 
 use super::dedup::answer_key;

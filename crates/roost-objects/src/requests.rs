@@ -2,7 +2,7 @@
 //! runs it, records its answer and hands the reply to the output gate.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
+use roost_api::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;

@@ -4,7 +4,7 @@ use std::iter::successors;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Message, StoredJson};
+use roost_api::runtime::{Message, StoredJson};
 use roost_storage::{ShardView, Space, SpaceView};
 use roost_types::ids::ObjectKey;
 

@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
+use roost_api::runtime::Changes;
 use roost_raft::RollCall;
-use roost_sdk::runtime::Changes;
 use roost_types::request::{Delivery, TIME_TOLERANCE};
 use roost_types::time::{Instant, Timestamp};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::fingerprint::fingerprint;
-use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Ending, Failure, StartedWork};
+use roost_api::fingerprint::fingerprint;
+use roost_api::runtime::{Call, Caller, Changes, Completion, Effect, Ending, Failure, StartedWork};
 use roost_storage::SpaceView;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;

@@ -3,19 +3,23 @@
 use std::error::Error;
 
 use bytes::Bytes;
+use roost_api::json_text::{Members, to_json};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::call::{Members, to_json};
 use crate::lossless;
 use crate::ordered::Ordered;
 use crate::shape::Views;
 use crate::shape::describe::Described;
 use crate::state::is_plain;
 
-impl Members {
-    /// For a value that JSON might change.
-    pub fn with_checked<T: Described + 'static>(self, name: &str, value: &T) -> Self {
+pub trait WithChecked {
+    /// Adds a member whose value JSON might change.
+    fn with_checked<T: Described + 'static>(self, name: &str, value: &T) -> Self;
+}
+
+impl WithChecked for Members {
+    fn with_checked<T: Described + 'static>(self, name: &str, value: &T) -> Self {
         self.with_json(name, &to_argument(name, value))
     }
 }

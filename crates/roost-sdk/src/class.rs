@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::json_text::to_json_within;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::call::to_json_within;
 use crate::runtime::{Access, Ending, Invocation, MethodKind};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use roost_api::json_text::to_json;
 use serde::Serialize;
 
 use crate::awaited::{self, Misreading};
-use crate::call::to_json;
 use crate::limits::{DEFAULT_EFFECT_TIMEOUT, EFFECT_TIMEOUT, RESULT_BYTES};
 use crate::shape::describe::Described;
 use crate::{Failure, lossless, outcome};

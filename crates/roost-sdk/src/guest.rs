@@ -6,7 +6,8 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-pub use crate::call::to_json;
+pub use roost_api::json_text::to_json;
+
 pub use crate::class::EncodedResult;
 pub use crate::effect::{
     DEFAULT_MAX_ATTEMPTS, VALID_TIMEOUT, encode_output, is_valid_timeout, panic_message,

@@ -13,19 +13,13 @@ mod class;
 #[doc(hidden)]
 pub mod console;
 #[doc(hidden)]
-pub mod decimal;
-#[doc(hidden)]
 pub mod difference;
 pub mod edge;
 mod effect;
 mod events;
-pub mod failed;
-#[doc(hidden)]
-pub mod fingerprint;
 #[doc(hidden)]
 pub mod guest;
 mod json;
-pub mod limits;
 #[doc(hidden)]
 pub mod lossless;
 mod marked;
@@ -34,14 +28,11 @@ mod ordered;
 mod outcome;
 #[doc(hidden)]
 pub mod presence;
-pub mod runtime;
 mod secrets;
 pub mod shape;
 mod state;
 pub mod testing;
 mod turn;
-#[doc(hidden)]
-pub mod unordered;
 
 pub use answer::Answer;
 pub use app::App;
@@ -49,21 +40,30 @@ pub use call::{Call, Outcome, Then};
 pub use class::{Class, Refusal, State, owner_of};
 pub use effect::{Effect, EffectError};
 pub use events::Events;
+pub use http;
 pub use json::Json;
 pub use opaque::Opaque;
+#[doc(hidden)]
+pub use roost_api::{decimal, fingerprint, unordered};
+#[doc(inline)]
+pub use roost_api::{failed, limits, runtime};
 pub use roost_macros::{Refusal, State, class, data};
 pub use runtime::{Caller, Failure, Timestamp};
+pub use schemars;
 pub use secrets::{Hidden as HiddenSecrets, NoSecret, Secrets, secret};
+pub use serde;
+pub use serde_json;
 pub use state::{Cell, Key, KeyRef, List, ListEntry, ListPage, Table};
 pub use turn::Turn;
-pub use {http, schemars, serde, serde_json};
 
 /// What the macros' output refers to.
 #[doc(hidden)]
 pub mod glue {
+    pub use roost_api::json_text::Members;
+
     pub use crate::answer::{NamedAnswer, Started};
+    pub use crate::argument::WithChecked;
     pub use crate::awaited::note_awaited;
-    pub use crate::call::Members;
     pub use crate::class::{
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
         Returned, Signature, any, codes, encode_result, parse, refused,

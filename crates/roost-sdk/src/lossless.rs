@@ -3,12 +3,10 @@
 
 use std::fmt::Display;
 
+use roost_api::json_text::MAX_DEPTH;
 use serde::ser::{self, Serialize, Serializer};
 
 use crate::Failure;
-
-/// The most arrays and objects, one inside the other, that `serde_json` reads.
-pub(crate) const MAX_DEPTH: usize = 127;
 
 const SOME_OF_NULL: &str = "`Some` of a null would read as `None`";
 

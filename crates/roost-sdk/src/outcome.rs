@@ -9,8 +9,9 @@ mod integer_keys;
 use std::collections::BTreeMap;
 
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
-use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer};
-use serde::de::{IgnoredAny, MapAccess, Visitor};
+use serde::de::{
+    self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer, MapAccess, Visitor,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Error;
 use serde_json::value::RawValue;
@@ -18,26 +19,11 @@ use serde_json::value::RawValue;
 use self::integer_keys::IntegerKey;
 use crate::lossless::RAW_JSON;
 use crate::marked::{Marked, SOME};
-use crate::runtime::{Call, Failure};
 use crate::shape::text;
 
 /// The value as a callback must be sent it.
 pub fn exact<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
     Marked(value)
-}
-
-impl Call {
-    /// This call of a callback, with its error cut to today's limit. `None` if that changes nothing.
-    pub fn with_error_within_limits(&self) -> Option<Self> {
-        let members = text::members(str::from_utf8(&self.args).ok()?)?;
-        let ((_, outcome), context) = members.split_last().filter(|it| it.0.0 == "outcome")?;
-        let failure = serde_json::from_str::<Result<IgnoredAny, Failure>>(outcome).ok()?.err()?;
-        let short = Some(failure.clone().within_limits()).filter(|short| *short != failure)?;
-        let outcome = ("outcome".to_owned(), serde_json::to_string(&Err::<(), _>(short)).ok()?);
-        let context = context.iter().map(|(name, json)| (name.clone(), json.to_string()));
-        let args = text::object(context.chain([outcome])).into();
-        Some(Self { method: self.method.clone(), args })
-    }
 }
 
 /// Reads a callback's last argument.

@@ -1,7 +1,7 @@
 //! Runs of rows in the order of a scan, and how one is laid over another.
 
 use bytes::Bytes;
-use roost_sdk::runtime::Direction;
+use roost_api::runtime::Direction;
 use roost_types::rows::Span;
 use smallvec::smallvec_inline;
 

@@ -7,7 +7,7 @@ use std::ops::Bound::{self, Included, Unbounded};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_sdk::runtime::Direction;
+use roost_api::runtime::Direction;
 use roost_types::rows::Span;
 
 use super::cow_map::CowMap;

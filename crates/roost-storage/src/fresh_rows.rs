@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
-use roost_sdk::runtime::{Direction, KeyRange};
+use roost_api::runtime::{Direction, KeyRange};
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 

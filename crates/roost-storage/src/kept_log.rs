@@ -1,7 +1,7 @@
 //! The part of a shard's applied log that its rows tell every member to keep, even through a restart.
 
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_types::codec;
 use roost_types::ids::{LogIndex, ShardId};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Direction;
+use roost_api::runtime::Direction;
 use roost_types::prefetch::{prefetch, prefetch_whole};
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;

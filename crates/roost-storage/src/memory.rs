@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_api::runtime::{Direction, KeyRange, Rows};
 use roost_types::rows::Span;
 use xxhash_rust::xxh3::xxh3_64;
 

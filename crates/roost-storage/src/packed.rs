@@ -4,7 +4,7 @@
 //! little more memory than its bytes.
 
 use bytes::{Bytes, BytesMut};
-use roost_sdk::runtime::Direction;
+use roost_api::runtime::Direction;
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 

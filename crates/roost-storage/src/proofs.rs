@@ -51,7 +51,7 @@ impl ShardProofs {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use roost_sdk::runtime::Rows;
+    use roost_api::runtime::Rows;
     use roost_types::ids::ShardId;
 
     use super::*;

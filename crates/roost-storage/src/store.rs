@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows, Stride};
+use roost_api::runtime::{Direction, Rows, Stride};
 use roost_types::ids::ShardId;
 use roost_types::rows::{ShortKey, Span, join};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use roost_sdk::runtime::Direction;
+use roost_api::runtime::Direction;
 use roost_types::ids::LogIndex;
 use roost_types::rows::Span;
 use roost_types::rows::edit::{Edit, Edits};

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::ids::ShardId;
 use roost_types::rows::Span;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use roost_sdk::runtime::{ClassInfo, Classes, DeployNumber, Release};
+use roost_api::runtime::{ClassInfo, Classes, DeployNumber, Release};
 
 use crate::bugs::Bug;
 use crate::ids::ObjectKey;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Classes, LONGEST_CHAIN};
+use roost_api::runtime::{Classes, LONGEST_CHAIN};
 
 use crate::background::{Limits, Scheduler};
 use crate::cluster::{ClusterMap, Distances};

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use bytes::Bytes;
-use roost_sdk::limits::{InvalidId, is_valid_id};
-use roost_sdk::runtime::Address;
+use roost_api::limits::{InvalidId, is_valid_id};
+use roost_api::runtime::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -20,7 +20,7 @@ pub use cluster_clock::{
 pub use era::Era;
 pub use instant::{Instant, Now};
 pub use liveness::Liveness;
-pub use roost_sdk::runtime::Timestamp;
+pub use roost_api::runtime::Timestamp;
 
 /// How long ago a stored moment was. One that is well in the future was stored by a wrong clock,
 /// and counts as long ago, so that nothing waits for it.

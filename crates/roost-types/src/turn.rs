@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_sdk::runtime::{Call, Caller, Completion, Failure, Release, Rows};
+use roost_api::runtime::{Call, Caller, Completion, Failure, Release, Rows};
 
 use crate::ids::{ObjectKey, Version};
 use crate::request::Problem;

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use roost_api::runtime::Caller;
 use roost_load::RetryBudget;
 use roost_objects::{LargeBodies, is_large};
 use roost_raft::Shards;
-use roost_sdk::runtime::Caller;
 use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::collections::Map;

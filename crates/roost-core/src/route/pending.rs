@@ -213,12 +213,11 @@ impl PendingRequest {
 
 #[cfg(test)]
 mod tests {
-    use roost_sdk::runtime::{Caller, Failure};
+    use roost_api::runtime::{Caller, Failure};
+    use roost_types::ids::{ObjectKey, Version};
+    use roost_types::request::{IdempotencyKey, Operation};
 
     use super::*;
-    use roost_types::ids::{ObjectKey, Version};
-    use roost_types::request::IdempotencyKey;
-    use roost_types::request::Operation;
 
     const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };
 

@@ -73,10 +73,10 @@ impl Throttles {
 
 #[cfg(test)]
 mod tests {
-    use roost_sdk::runtime::Caller;
+    use roost_api::runtime::Caller;
+    use roost_types::request::Operation;
 
     use super::*;
-    use roost_types::request::Operation;
 
     fn request(id: &str, user: &str) -> Request {
         let object = ObjectKey::new("t", "queue", id).unwrap();

@@ -1,9 +1,9 @@
 //! All that passes between a node and one of its runners.
 
 use bytes::Bytes;
+use roost_api::runtime::Failure;
 use roost_objects::{Agreement, EffectTicket, OwnerMessage, OwnerOutputs, backup};
 use roost_raft::{RaftParcel, RaftReport, RunnerId};
-use roost_sdk::runtime::Failure;
 use roost_types::ids::ShardId;
 use roost_types::prefetch::{prefetch, prefetch_whole};
 use roost_types::request::Delivery;

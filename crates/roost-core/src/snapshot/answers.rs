@@ -3,7 +3,7 @@
 
 use std::hash::BuildHasher;
 
-use roost_sdk::runtime::{Call, Caller, DeployNumber};
+use roost_api::runtime::{Call, Caller, DeployNumber};
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Answer;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_storage::copier::{Page, RoundRobin};
 use roost_types::Context;
 use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use roost_api::runtime::DeployNumber;
 use roost_raft::Shards;
-use roost_sdk::runtime::DeployNumber;
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::NodeId;

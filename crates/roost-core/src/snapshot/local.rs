@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Caller, Classes, Completion, Failure, Invocation};
+use roost_api::runtime::{Caller, Classes, Completion, Failure, Invocation};
 use roost_types::Code;
 use roost_types::bugs::Bug;
 use roost_types::request::{Answer, Operation, Request, Timing};

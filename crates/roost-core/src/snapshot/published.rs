@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use roost_api::runtime::Classes;
 use roost_objects::{Presence, TenantRows, VERSION_FLOOR, has_overdue_work, predates_restore};
-use roost_sdk::runtime::Classes;
 use roost_storage::{ProvedRows, Space, Storage};
 use roost_types::bugs::Bug;
 use roost_types::collections::{Map, Set};

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use roost_sdk::runtime::Caller;
+use roost_api::runtime::Caller;
 use roost_types::collections::{FairLines, Line};
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;

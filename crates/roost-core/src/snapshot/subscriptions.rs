@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::DeployNumber;
+use roost_api::runtime::DeployNumber;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
 use roost_types::bugs::Bug;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Call, DeployNumber, Rows};
+use roost_api::runtime::{Call, DeployNumber, Rows};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Answer;
 use roost_types::time::Instant;

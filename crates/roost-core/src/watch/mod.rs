@@ -29,7 +29,7 @@ mod watcher;
 
 use std::sync::Arc;
 
-use roost_sdk::runtime::{Classes, DeployNumber};
+use roost_api::runtime::{Classes, DeployNumber};
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::{Answer, Response};

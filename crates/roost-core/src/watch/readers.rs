@@ -53,7 +53,7 @@ mod tests {
 
     use bytes::Bytes;
     use fastrand::Rng;
-    use roost_sdk::runtime::{Direction, Rows};
+    use roost_api::runtime::{Direction, Rows};
     use roost_storage::MemoryStore;
 
     use super::super::reads::RecordingRows;

@@ -7,7 +7,7 @@ use std::ops::{Bound, Range};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_api::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A run that makes more reads counts as having read from its least key to its greatest. That bounds

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::{Classes, DeployNumber, Failure, Release};
+use roost_api::runtime::{Classes, DeployNumber, Failure, Release};
 use roost_types::Code;
 use roost_types::ids::Version;
 use roost_types::request::{Answer, ProcessId};

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
 use serde::{Deserialize, Serialize};

@@ -1,14 +1,14 @@
 //! Releases before 0.2.0 kept the errors of effects whole, so their rows may be too large for a record.
 
 use bytes::Bytes;
-use roost_sdk::failed::kept_error;
+use roost_api::failed::kept_error;
 use roost_types::{codec, trace};
 
 use crate::rows::{EFFECT, FAILED_EFFECTS_ROW, TASK};
 use crate::tasks::{EffectRecord, Task, decode_task};
 
 /// A shorter task cannot hold an error that is too long, so it is not decoded.
-const LONGEST_PLAIN_TASK: usize = roost_sdk::limits::ERROR_BYTES;
+const LONGEST_PLAIN_TASK: usize = roost_api::limits::ERROR_BYTES;
 
 /// The row's value, with no more of each error than this release keeps.
 pub fn with_short_errors(row: &[u8], value: Bytes) -> Bytes {

@@ -4,9 +4,9 @@
 //! An object is made of all the pages of one run, each once, whatever else arrives between them.
 
 use bytes::Bytes;
-use roost_sdk::limits;
-use roost_sdk::limits::RESTORE_GAP;
-use roost_sdk::runtime::Failure;
+use roost_api::limits;
+use roost_api::limits::RESTORE_GAP;
+use roost_api::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::codec;
 use roost_types::ids::{ObjectKey, Version};

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Stride;
+use roost_api::runtime::Stride;
 use roost_storage::copier::row_cost;
 use roost_storage::{ShardView, Space, SpaceView};
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, Version};

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Failure, Rows, Stride, Timer};
+use roost_api::runtime::{Call, Failure, Rows, Stride, Timer};
 use roost_storage::Patch;
 use roost_storage::copier::row_cost;
 use roost_types::background::{Job, ROW_COST};

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_sdk::fingerprint::{fingerprint, fingerprint_with_repeats_in_order, is_fingerprint_of};
-use roost_sdk::limits::KEY_LIFETIME;
-use roost_sdk::runtime::{Caller, Rows};
+use roost_api::fingerprint::{fingerprint, fingerprint_with_repeats_in_order, is_fingerprint_of};
+use roost_api::limits::KEY_LIFETIME;
+use roost_api::runtime::{Caller, Rows};
 use roost_storage::{Patch, SpaceView};
 use roost_types::codec;
 use roost_types::ids::{LogIndex, Version};

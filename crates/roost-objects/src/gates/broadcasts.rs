@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::limits::BROADCAST_BYTES;
-use roost_sdk::runtime::{DeployNumber, Event};
+use roost_api::limits::BROADCAST_BYTES;
+use roost_api::runtime::{DeployNumber, Event};
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, Term};
 use roost_types::request::Delivery;
 use roost_types::time::{Instant, Now, earliest};

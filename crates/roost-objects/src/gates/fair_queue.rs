@@ -337,11 +337,11 @@ impl Split {
 
 #[cfg(test)]
 mod tests {
-    use roost_sdk::runtime::Caller;
-
-    use super::*;
+    use roost_api::runtime::Caller;
     use roost_types::ids::{NodeId, ObjectKey};
     use roost_types::request::{Operation, ReplyTo, Request};
+
+    use super::*;
 
     const MS: Duration = Duration::from_millis(1);
 

@@ -157,11 +157,11 @@ fn weight(delivery: &Delivery) -> usize {
 mod tests {
     use std::time::Duration;
 
-    use roost_sdk::runtime::{Call, Caller};
-
-    use super::*;
+    use roost_api::runtime::{Call, Caller};
     use roost_types::ids::{ChannelSeq, NodeId, ObjectKey, ShardId};
     use roost_types::request::{Operation, Request};
+
+    use super::*;
 
     const START: Instant = Instant(0);
 

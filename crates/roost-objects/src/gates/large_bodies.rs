@@ -71,7 +71,7 @@ fn subtract<K: Eq + Hash>(held: &mut Map<K, usize>, key: &K, bytes: usize) {
 
 #[cfg(test)]
 mod tests {
-    use roost_sdk::runtime::{Call, Caller};
+    use roost_api::runtime::{Call, Caller};
     use roost_types::request::Operation;
 
     use super::*;

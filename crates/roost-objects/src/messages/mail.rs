@@ -1,7 +1,7 @@
 //! What is addressed to an object rather than to a shard.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Failure, Message};
+use roost_api::runtime::{Call, Failure, Message};
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};

@@ -67,7 +67,7 @@ pub enum ChannelRecord {
         history: Tally,
     },
     /// The records that follow may come from turns under this deploy. From wire version 6 on.
-    Deploy(roost_sdk::runtime::DeployNumber),
+    Deploy(roost_api::runtime::DeployNumber),
     /// Slots of one group that have no rows. Only for a wide shard, and so from wire version 6 on.
     UnusedSlots {
         group: u64,

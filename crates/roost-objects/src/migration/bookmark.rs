@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_types::codec;
 use roost_types::ids::{LogIndex, ObjectKey, ShardId, SiteId};
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@
 //! A shard whose other objects leave no room for the confinement passes the claim to the next shard
 //! of its site.
 
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 use roost_types::cluster::{ClusterMap, MEMBERS};
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
 use roost_types::request::Placement;

@@ -3,7 +3,7 @@
 //! A shard takes such an object only if all its members lie within them, and while it has the
 //! object, repair may pick new members only there.
 
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 use roost_types::cluster::ClusterMap;
 use roost_types::codec;
 use roost_types::ids::{ShardId, SiteId};

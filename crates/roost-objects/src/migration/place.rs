@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::ids::{ObjectKey, ShardId, SiteId};

@@ -1,6 +1,6 @@
 //! What an instance knows of its class. A deploy changes that between two of its turns.
 
-use roost_sdk::runtime::Release;
+use roost_api::runtime::Release;
 use roost_types::Code;
 use roost_types::time::Timestamp;
 

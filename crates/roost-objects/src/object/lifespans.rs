@@ -13,8 +13,8 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::runtime::ClassInfo;
 use roost_raft::Leader;
-use roost_sdk::runtime::ClassInfo;
 use roost_storage::Space;
 use roost_types::background::{Job, OBJECT_COST};
 use roost_types::ids::{LogIndex, ObjectKey};

@@ -6,7 +6,7 @@
 //! is where a request for the id is served.
 
 use bytes::Bytes;
-use roost_sdk::limits::RESTORE_GAP;
+use roost_api::limits::RESTORE_GAP;
 use roost_storage::Patch;
 use roost_types::cluster::Slot;
 use roost_types::ids::ObjectKey;

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_storage::Patch;
 use roost_types::time::Instant;
 use roost_types::token_bucket::TokenBucket;

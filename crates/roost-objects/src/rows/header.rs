@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_storage::{SpaceView, join};
 use roost_types::ids::{MoveNumber, SiteId, Version};
 use roost_types::request::Location;

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_storage::end_of;
 use roost_types::time::Instant;
 

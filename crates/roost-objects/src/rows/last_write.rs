@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_types::ids::Version;
 use roost_types::time::Timestamp;
 

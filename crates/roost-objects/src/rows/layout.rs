@@ -5,7 +5,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_storage::copier::row_cost;
 use roost_storage::{Patch, Space, end_of, fill_page};
 use roost_types::cluster::Slot;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use roost_sdk::runtime::{Effect, Message};
+use roost_api::runtime::{Effect, Message};
 use roost_types::codec;
 use roost_types::ids::{Incarnation, ObjectKey, Version};
 use roost_types::trace::TraceId;

@@ -5,8 +5,8 @@
 //! in it. No two imports draw the same name, even of one file.
 
 use bytes::Bytes;
-use roost_sdk::limits::EARLIER_LIVES;
-use roost_sdk::runtime::Rows;
+use roost_api::limits::EARLIER_LIVES;
+use roost_api::runtime::Rows;
 use roost_types::codec;
 use roost_types::ids::ClusterId;
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Callback, Failure};
+use roost_api::runtime::{Callback, Failure};
 use roost_types::ids::ObjectKey;
 use roost_types::request::AttemptId;
 use serde::{Deserialize, Serialize};

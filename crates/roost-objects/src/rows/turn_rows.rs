@@ -1,7 +1,7 @@
 //! What a turn on an object's owner can read.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::codec;
 use roost_types::ids::{ClusterId, Incarnation, ObjectKey};
 use xxhash_rust::xxh3::xxh3_64;

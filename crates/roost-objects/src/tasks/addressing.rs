@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::runtime::Rows;
 use roost_raft::RollCall;
-use roost_sdk::runtime::Rows;
 use roost_storage::{Patch, Storage};
 use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::codec;

@@ -4,7 +4,7 @@
 //! senders' backlogs, so the pressure ends at a client. Requests are also shed while their node has
 //! more effects than it can finish.
 
-use roost_sdk::runtime::{Changes, Completion, Failure};
+use roost_api::runtime::{Changes, Completion, Failure};
 
 use super::queue::Task;
 use super::swamped::receivers_of;

@@ -4,7 +4,7 @@
 //! holds one batch for each sender at most. The sender's replies go on (`passing`).
 
 use bytes::Bytes;
-use roost_sdk::failed::Cause;
+use roost_api::failed::Cause;
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 use roost_types::trace;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_storage::{Patch, SpaceView};
 use roost_types::background::{Job, ROW_COST, SLICE};
 use roost_types::ids::ObjectKey;

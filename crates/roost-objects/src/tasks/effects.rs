@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::failed::{Cause, Contents, Kind, NEVER, backoff, kept_error};
-use roost_sdk::runtime::{Effect, Failure, Rows};
+use roost_api::failed::{Cause, Contents, Kind, NEVER, backoff, kept_error};
+use roost_api::runtime::{Effect, Failure, Rows};
 use roost_storage::Patch;
 use roost_types::ids::LogIndex;
 use roost_types::time::Timestamp;
@@ -16,12 +16,11 @@ use roost_types::trace;
 use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};
 
-use super::EffectPlaces;
-use super::Tasks;
 use super::effect_queue::EFFECT_TIMEOUT;
 use super::failed::FailedWork;
 use super::queue::Task;
 use super::run_news::RunNews;
+use super::{EffectPlaces, Tasks};
 use crate::gates::HeldOutput;
 use crate::messages::EffectTicket;
 use crate::object::Object;

@@ -6,8 +6,8 @@
 //! wherever it goes.
 
 use bytes::Bytes;
-use roost_sdk::failed::{Contents, History, Kind};
-use roost_sdk::runtime::Failure;
+use roost_api::failed::{Contents, History, Kind};
+use roost_api::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::background::{Job, OBJECT_COST, SLICE};
 use roost_types::codec;

@@ -3,8 +3,8 @@
 //! While a shard has none, which is nearly always, nothing looks for any.
 
 use bytes::Bytes;
+use roost_api::failed::Cause;
 use roost_raft::Leader;
-use roost_sdk::failed::Cause;
 use roost_storage::{Patch, ShardView, Space, SpaceView};
 use roost_types::background::{Job, OBJECT_COST};
 use roost_types::codec;

@@ -4,8 +4,8 @@
 //! either applied or discarded, and its sender hears which.
 
 use bytes::Bytes;
-use roost_sdk::failed::{Cause, History, Kind, NEVER, discarded};
-use roost_sdk::runtime::Failure;
+use roost_api::failed::{Cause, History, Kind, NEVER, discarded};
+use roost_api::runtime::Failure;
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@
 //! survives the deletion of either end, and a slow or failing receiver holds its senders back.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Failure, Message};
+use roost_api::runtime::{Call, Failure, Message};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 

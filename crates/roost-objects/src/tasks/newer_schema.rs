@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roost_sdk::failed::Kind;
-use roost_sdk::runtime::Failure;
+use roost_api::failed::Kind;
+use roost_api::runtime::Failure;
 use roost_types::background::{Job, OBJECT_COST, SLICE};
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;

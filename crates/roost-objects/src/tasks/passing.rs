@@ -5,7 +5,7 @@
 //! replies keep their order, and no message passes one.
 
 use bytes::Bytes;
-use roost_sdk::runtime::Stride;
+use roost_api::runtime::Stride;
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 use serde::{Deserialize, Serialize};

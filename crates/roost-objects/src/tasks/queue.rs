@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::failed::{Kind, keep_refused_send};
-use roost_sdk::runtime::{Call, Caller, Failure, Message, Rows, Timer};
+use roost_api::failed::{Kind, keep_refused_send};
+use roost_api::runtime::{Call, Caller, Failure, Message, Rows, Timer};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 use roost_types::time::{Timestamp, earliest};

@@ -3,7 +3,7 @@
 //! It is listed as failed work for a time, and runs again only if an operator retries it. In every
 //! other way its object behaves as if it had ended.
 
-use roost_sdk::failed::MAX_REFUSED_SENDS;
+use roost_api::failed::MAX_REFUSED_SENDS;
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;

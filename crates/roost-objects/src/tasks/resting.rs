@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_sdk::runtime::Changes;
+use roost_api::runtime::Changes;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 

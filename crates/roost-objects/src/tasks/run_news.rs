@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunNews {

@@ -6,7 +6,7 @@
 
 use std::iter::successors;
 
-use roost_sdk::runtime::Changes;
+use roost_api::runtime::Changes;
 use roost_types::time::Timestamp;
 
 use super::Tasks;

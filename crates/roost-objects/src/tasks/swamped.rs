@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::Changes;
+use roost_api::runtime::Changes;
 use roost_types::collections::Map;
 use roost_types::ids::{LogIndex, ObjectKey, ShardId};
 use roost_types::time::Instant;

@@ -6,8 +6,8 @@
 //! node has yet to load that deploy runs no deployed class.
 
 use bytes::Bytes;
+use roost_api::runtime::DeployNumber;
 use roost_raft::Leader;
-use roost_sdk::runtime::DeployNumber;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, ShardId};
 

@@ -1,8 +1,8 @@
 //! What a node's leaders have to send.
 
 use bytes::Bytes;
+use roost_api::runtime::Failure;
 use roost_raft::RollCall;
-use roost_sdk::runtime::Failure;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::time::Instant;

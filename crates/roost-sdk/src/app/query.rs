@@ -1,9 +1,9 @@
 //! Reads a URL's query as a method's arguments, by the types that the method declares.
 
 use bytes::Bytes;
+use roost_api::json_text::Members;
 use serde::de::IgnoredAny;
 
-use crate::call::Members;
 use crate::{App, Failure};
 
 /// Holds all the arguments as JSON. No parameter can have this name.

@@ -13,28 +13,26 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use earlier_sends::EarlierSends;
 use futures_util::future::BoxFuture;
+use guard::WriteGuard;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-pub use earlier_sends::EarlierSends;
-use guard::WriteGuard;
 pub use problem::Problem;
+use roost_api::json_text::to_json;
 pub use router::Route;
 pub(crate) use router::{Audience, Router};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use visitor_keys::AllowedKeys;
 
-use crate::call::to_json;
 use crate::runtime::{self, Address};
 use crate::shape::{Declared, Gaps};
 use crate::{Call, Caller, Class};
 
 pub type Response = http::Response<Bytes>;
 
-/// The name of the server that a method sees behind a [trusted](EdgeCall::trusted) call.
-pub const TRUSTED_CALLER: &str = "edge";
+pub use crate::runtime::TRUSTED_CALLER;
 
 /// How the host lets edge handlers reach objects.
 pub trait Objects: Send + Sync {

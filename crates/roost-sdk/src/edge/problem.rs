@@ -4,12 +4,12 @@ use std::fmt::Display;
 
 use http::header::{ACCEPT_ENCODING, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
+use roost_api::json_text::to_json;
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 
 use super::{Response, respond};
 use crate::Failure;
-use crate::call::to_json;
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Serialize, JsonSchema, thiserror::Error)]

@@ -30,13 +30,13 @@ mod returns;
 mod schema;
 mod span_notes;
 mod strays;
-pub(crate) mod text;
 mod variants;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+pub(crate) use roost_api::json_parts as text;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::Carried;
@@ -191,7 +191,7 @@ fn is_inside(path: &str, outer: &str) -> bool {
 }
 
 fn digest(value: &impl Serialize) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&crate::call::to_json(value)))
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&roost_api::json_text::to_json(value)))
 }
 
 impl Manifest {

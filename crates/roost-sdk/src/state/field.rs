@@ -5,12 +5,12 @@ use std::ops::{Bound, RangeBounds};
 use std::rc::Rc;
 
 use bytes::Bytes;
+use roost_api::json_text::{lasting, with_scratch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
-use crate::call::{lasting, with_scratch};
 use crate::limits;
 use crate::shape::describe::{Described, Stored};
 use crate::shape::{Declared, FieldShape, KeyText, Views, shape_of};

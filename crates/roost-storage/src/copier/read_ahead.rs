@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::rows::Span;
 
 use crate::store::{self, Paging, StoreView};

@@ -18,7 +18,7 @@ use std::slice;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange};
+use roost_api::runtime::{Direction, KeyRange};
 use roost_types::rows::Span;
 use smallvec::SmallVec;
 // It has no weak references, so it can tell that a node is not shared without an atomic write.

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_api::runtime::Rows;
 use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_api::runtime::{Direction, Rows};
 use roost_types::time::Instant;
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_api::runtime::{Direction, Rows};
 
 use super::{Rig, SHARD, SPACE, all_rows};
 use crate::{DiskTask, MemoryStore, Patch, ReadTask, SpaceView};

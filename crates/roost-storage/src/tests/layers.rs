@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_api::runtime::{Direction, Rows};
 use roost_types::codec;
 use roost_types::ids::LogIndex;
 

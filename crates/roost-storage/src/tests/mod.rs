@@ -13,7 +13,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_api::runtime::{Direction, KeyRange, Rows};
 use roost_types::ids::{LogIndex, ShardId};
 use roost_types::time::Instant;
 

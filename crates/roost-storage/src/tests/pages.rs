@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::rows::Page;
 
 use crate::tests::{Rig, SHARD, SPACE};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};
 use crate::{Disk, MemoryStore, Patch, Storage, StoreView};

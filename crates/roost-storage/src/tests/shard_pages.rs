@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_api::runtime::{Direction, KeyRange, Rows};
 use roost_types::ids::LogIndex;
 use roost_types::wire::raft::RowKey;
 

@@ -4,8 +4,7 @@
 //! appends to that caller's name whom the handler serves, and the owner takes it off again for all
 //! but the key.
 
-use roost_sdk::edge::TRUSTED_CALLER;
-use roost_sdk::runtime::Caller;
+use roost_api::runtime::{Caller, TRUSTED_CALLER};
 
 use super::Request;
 

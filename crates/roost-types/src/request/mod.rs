@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Caller, DeployNumber, Failure};
+use roost_api::runtime::{Call, Caller, DeployNumber, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -199,7 +199,7 @@ impl Answer {
     /// Tells apart what two builds answer at one version.
     pub fn digest(&self) -> u64 {
         match &self.result {
-            Ok(json) => roost_sdk::unordered::digest(json),
+            Ok(json) => roost_api::unordered::digest(json),
             Err(failure) => xxh3_64_with_seed(&crate::codec::encode(failure), 1),
         }
     }

@@ -4,7 +4,7 @@
 //! changes. Both marks take the place of a result, and no JSON begins with either.
 
 use bytes::Bytes;
-use roost_sdk::runtime::Failure;
+use roost_api::runtime::Failure;
 
 use super::Answer;
 use crate::codec;

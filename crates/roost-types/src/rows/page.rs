@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{KeyRange, Rows, Stride};
+use roost_api::runtime::{KeyRange, Rows, Stride};
 use serde::{Deserialize, Serialize};
 
 use super::successor;

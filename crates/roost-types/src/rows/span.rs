@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange};
+use roost_api::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 
 /// A key that is put together for one read. Most need no allocation.

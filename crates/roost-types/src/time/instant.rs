@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use roost_sdk::runtime::Timestamp;
+use roost_api::runtime::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// Nanoseconds on one incarnation's monotonic clock, which keeps running through a pause.

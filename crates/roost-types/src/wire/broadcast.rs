@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Caller, DeployNumber};
+use roost_api::runtime::{Caller, DeployNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ObjectKey, ShardId, Term};

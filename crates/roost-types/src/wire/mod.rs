@@ -20,7 +20,7 @@ pub mod snapshot;
 
 use std::time::Duration;
 
-use roost_sdk::runtime::DeployNumber;
+use roost_api::runtime::DeployNumber;
 use serde::{Deserialize, Serialize};
 
 pub use self::common::{Address, Pass, Priority};

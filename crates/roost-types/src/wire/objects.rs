@@ -275,7 +275,7 @@ impl Attempt {
 
 #[cfg(test)]
 mod tests {
-    use roost_sdk::Failure;
+    use roost_api::runtime::Failure;
 
     use super::*;
     use crate::ids::Version;

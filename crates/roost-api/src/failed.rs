@@ -1,5 +1,5 @@
 //! The words and rules for work that has failed, which a cluster and a test's
-//! [`World`](crate::testing::World) share.
+//! `World` share.
 //!
 //! Only the code that was meant to judge a piece of work may end it. If a build lacks that code, or
 //! the code crashes, the work is kept and tried again, and nobody who waits for it hears anything.
@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::shorten;
-use crate::{Failure, Timestamp};
+use crate::runtime::{Failure, Timestamp};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::Failure;
+use serde::de::IgnoredAny;
+
+use crate::json_parts;
+use crate::runtime::{Call, Failure};
 
 /// Rows, timers, messages and effects together.
 pub const WRITE_BYTES: usize = 4 << 20;
@@ -25,7 +28,7 @@ pub const ERROR_BYTES: usize = 64 << 10;
 /// A longer lifetime of idempotency keys counts as this: a thousand years.
 pub const KEY_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 
-/// The longest [`Effect::TIMEOUT`](crate::Effect::TIMEOUT).
+/// The longest `Effect::TIMEOUT`.
 pub const EFFECT_TIMEOUT: Duration = Duration::from_mins(15);
 pub const DEFAULT_EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -33,7 +36,7 @@ pub const DEFAULT_EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub const ID_BYTES: usize = 256;
 pub const IDEMPOTENCY_KEY_BYTES: usize = 256;
 
-/// How many restores [`Turn::lives`](crate::Turn::lives) looks back over.
+/// How many restores `Turn::lives` looks back over.
 pub const EARLIER_LIVES: usize = 3;
 
 /// A restore from a backup raises an object's version by at least this much.
@@ -50,7 +53,8 @@ pub fn is_valid_id(id: &str) -> bool {
 
 /// # Panics
 /// If no object could be of a class with this name, which is one part of `tenant/class/id`.
-pub(crate) fn assert_valid_class_name(name: &str) {
+#[doc(hidden)]
+pub fn assert_valid_class_name(name: &str) {
     assert!(
         is_valid_id(name) && !name.contains('/'),
         "{name:?} cannot name a class: a name has 1 to {ID_BYTES} bytes, no `/` and no control \
@@ -59,7 +63,8 @@ pub(crate) fn assert_valid_class_name(name: &str) {
 }
 
 /// The start of `text`, with `…` for whatever does not fit in `limit` bytes.
-pub(crate) fn shorten(text: String, limit: usize) -> String {
+#[doc(hidden)]
+pub fn shorten(text: String, limit: usize) -> String {
     const MARK: &str = "…";
     match text.len() <= limit {
         true => text,
@@ -86,9 +91,24 @@ impl Failure {
     }
 }
 
+impl Call {
+    /// This call of a callback, with its error cut to today's limit. `None` if that changes nothing.
+    pub fn with_error_within_limits(&self) -> Option<Self> {
+        let members = json_parts::members(str::from_utf8(&self.args).ok()?)?;
+        let ((_, outcome), context) = members.split_last().filter(|it| it.0.0 == "outcome")?;
+        let failure = serde_json::from_str::<Result<IgnoredAny, Failure>>(outcome).ok()?.err()?;
+        let short = Some(failure.clone().within_limits()).filter(|short| *short != failure)?;
+        let outcome = ("outcome".to_owned(), serde_json::to_string(&Err::<(), _>(short)).ok()?);
+        let context = context.iter().map(|(name, json)| (name.clone(), json.to_string()));
+        let args = json_parts::object(context.chain([outcome])).into();
+        Some(Self { method: self.method.clone(), args })
+    }
+}
+
 /// Ends the turn if `used` bytes are over `limit`.
 #[inline]
-pub(crate) fn enforce(used: usize, limit: usize, what: &str) {
+#[doc(hidden)]
+pub fn enforce(used: usize, limit: usize, what: &str) {
     if used > limit {
         end_as_too_large(limit, what);
     }
@@ -99,7 +119,8 @@ fn end_as_too_large(limit: usize, what: &str) -> ! {
     end_turn(Failure::TooLarge(format!("{what} at most {limit} bytes")))
 }
 
-pub(crate) fn enforce_tasks(count: usize) {
+#[doc(hidden)]
+pub fn enforce_tasks(count: usize) {
     if count > TASKS {
         let rule = format!("a turn may set, cancel or run at most {TASKS} timers and effects");
         end_turn(Failure::TooLarge(rule));
@@ -108,6 +129,7 @@ pub(crate) fn enforce_tasks(count: usize) {
 
 /// Unwinding spares every storage call a `Result`, and `resume_unwind` skips the panic hook, since a
 /// bad request is no bug.
-pub(crate) fn end_turn(failure: Failure) -> ! {
+#[doc(hidden)]
+pub fn end_turn(failure: Failure) -> ! {
     std::panic::resume_unwind(Box::new(failure))
 }

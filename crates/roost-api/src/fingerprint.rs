@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decimal::Decimal;
-use crate::lossless::MAX_DEPTH;
+use crate::json_text::MAX_DEPTH;
 use crate::runtime::Call;
 
 pub fn fingerprint(call: &Call) -> u64 {

@@ -12,11 +12,14 @@ use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::call::Members;
+use crate::json_text::Members;
 
 /// Timers that have set each other for now so many times have run away. That is ten seconds or more in
 /// which their object has answered no call.
 pub const LONGEST_CHAIN: u32 = 1_000_000;
+
+/// The name of the server that a method sees behind a route's trusted call.
+pub const TRUSTED_CALLER: &str = "edge";
 
 /// Milliseconds since the Unix epoch.
 #[derive(
@@ -193,7 +196,7 @@ pub trait Rows: Send + Sync {
         0
     }
 
-    /// See [`Turn::lives`](crate::Turn::lives).
+    /// See `Turn::lives`.
     fn lives(&self) -> Vec<u64> {
         vec![0]
     }
@@ -204,12 +207,12 @@ pub trait Rows: Send + Sync {
         false
     }
 
-    /// See [`Turn::is_restored_since_0_4`](crate::Turn::is_restored_since_0_4).
+    /// See `Turn::is_restored_since_0_4`.
     fn is_restored_since_0_4(&self) -> bool {
         false
     }
 
-    /// See [`Turn::restored_from`](crate::Turn::restored_from).
+    /// See `Turn::restored_from`.
     fn restored_from(&self) -> Option<u64> {
         None
     }
