@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use roost_client::{Error, Method, Target};
 use roost_core::ids::NodeId;
 use roost_core::time::MAX_STEERING;
-use roost_node::admin::NodeReport;
+use roost_node::control::NodeReport;
 
 use crate::output;
 use crate::remote::{CALLS_AT_ONCE, Remote};

@@ -4,7 +4,7 @@
 
 use anyhow::{Result, bail, ensure};
 use roost_client::{Method, Target};
-use roost_node::blocks::Scope;
+use roost_node::exec::blocks::Scope;
 use roost_sdk::limits::{InvalidId, is_valid_id};
 
 use crate::objects::failed;

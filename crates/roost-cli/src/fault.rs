@@ -3,8 +3,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::{Error, Method};
+use roost_config::{FAULTS_FILE, files};
 use roost_core::ids::NodeId;
-use roost_node::config::{FAULTS_FILE, files};
 use roost_node::{Faults, Partition, Slow};
 
 use crate::remote::{Remote, Targeted};

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use roost_client::Target;
+use roost_config::ConfigChange;
 use roost_core::cluster::MapChange;
-use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;

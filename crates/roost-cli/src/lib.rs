@@ -38,7 +38,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use roost_node::Barred;
+use roost_process::startup::Barred;
 use roost_sdk::App;
 
 use crate::doubts::Doubts;
@@ -165,10 +165,10 @@ pub fn main(app: App) -> ExitCode {
 fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
     raise_file_limit();
     if matches!(command, Command::Node(_) | Command::Bench(_)) {
-        roost_node::make_room_for_files();
+        roost_process::descriptors::make_room_for_files();
     }
     if matches!(command, Command::Node(_)) {
-        roost_node::handle_early_signals()?;
+        roost_process::startup::handle_early_signals()?;
     }
     overflow::require_checks(&app)?;
     allocator::purge_in_background()?;

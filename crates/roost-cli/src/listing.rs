@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use roost_client::{Node, Target};
-use roost_node::config::{ClusterConfig, files};
+use roost_config::{ClusterConfig, files};
 
 pub const FILE: &str = "cluster.json";
 

@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use roost_node::config::NodeFolder;
-use roost_node::log_queue;
+use roost_config::NodeFolder;
+use roost_process::log_queue;
 use roost_sdk::App;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tracing_subscriber::filter::LevelFilter;

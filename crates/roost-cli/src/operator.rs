@@ -12,7 +12,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rcgen::{KeyPair, SigningKey};
 use ring::digest::{SHA256, digest};
 use ring::rand::{SecureRandom, SystemRandom};
-use roost_node::config::{Authority, Identity, TokenKey, expiry_of, files};
+use roost_config::{Authority, Identity, TokenKey, expiry_of, files};
 use serde::Serialize;
 use serde_json::json;
 

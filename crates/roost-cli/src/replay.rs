@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use roost_config::ClusterConfig;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::storage::Disk;
 use roost_core::{Node, Start};
-use roost_node::config::ClusterConfig;
 use roost_sdk::App;
 
 /// Nothing that the node would send or write is taken from it.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use roost_client::Target;
-use roost_node::config::{AppChange, ClusterConfig, ConfigChange, DEFAULT_TENANT};
+use roost_config::{AppChange, ClusterConfig, ConfigChange, DEFAULT_TENANT};
 
 use crate::apps::{Tenant, changes};
 use crate::output;

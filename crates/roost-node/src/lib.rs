@@ -1,65 +1,50 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
-//! A node's threads are fixed when it starts, and each kind has its modules. The driver does the work
-//! of the client, shard and copies threads where there are too few cores for those.
+//! The node is divided into rooms, each with its own state and its own handle. A room may use only
+//! those below it in this table, and reaches those above it by messages alone. `scripts/check-imports`
+//! holds that order.
+//!
+//! | Room | Job |
+//! |---|---|
+//! | `driver` | The event loop: feeds the core in batches, and passes on what it decides |
+//! | `front` | Clients: HTTP, WebSocket, tokens, admission and watches |
+//! | `admin` | Handlers of operators' requests. It has no state |
+//! | `control` | Background work: the ledger, deploys, upkeep and the backup |
+//! | `net` | Links to peers |
+//! | `exec` | Runs apps' code |
+//! | `hub` | The node's folder, and the driver's inbox, by which all rooms reach the core |
+//!
+//! A call enters at `front`, waits in the `hub` for the `driver`, and may cross `net` to its owner,
+//! whose `exec` runs it. `roost-disk` makes it durable.
+//!
+//! A node's threads are fixed when it starts. The driver does the work of the client, shard and copies
+//! threads where there are too few cores for those.
 //!
 //! | Threads | Modules | Work |
 //! |---|---|---|
-//! | Client | `http`, `client`, `local_reads` | Connections, tokens, admission and most snapshot reads |
-//! | The driver | `driver`, `link`, `connection` | Routing, followed shards, and every packet and sync |
-//! | Shard | `shard` | Led shards and their turns |
+//! | Client | `front`, `exec::local_reads` | Connections, tokens, admission and most snapshot reads |
+//! | The driver | `driver`, `net`, `control` | Routing, followed shards, and every packet and sync |
+//! | Shard | `exec::shard` | Led shards and their turns |
 //! | Copies | `driver::keeper_thread` | Snapshot copies, and their feeds to other nodes |
-//! | Watch | `watch_thread`, `watch` | Watched methods. Client threads pass their results on |
-//! | Log and store | `disk` | Checkpoints, and the syncs that the driver cannot start itself |
-//! | Effects and routes | `tenant` | The app's async code |
-//! | Backup | `admin::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
-//! | The watchdog | `turns`, `aside` | Replaces any thread that a turn holds up |
-//!
-//! Other threads reach the driver through its `inbox`.
+//! | Watch | `front::watch::thread` | Watched methods. Client threads pass their results on |
+//! | Log and store | `roost-disk` | Checkpoints, and the syncs that the driver cannot start itself |
+//! | Effects and routes | `exec::tenant` | The app's async code |
+//! | Backup | `control::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
+//! | The watchdog | `exec::turns`, `exec::aside` | Replaces any thread that a turn holds up |
 
 pub mod admin;
-mod aside;
-mod backup_progress;
-pub mod blocks;
-mod build;
-mod client;
 mod clock;
-pub mod config;
-mod connection;
-mod counters;
-mod crash;
-pub mod disk;
+pub mod control;
 mod driver;
-mod errands;
-mod faults;
-pub mod fields;
-mod file_work;
-mod handle;
-mod hold_ups;
-mod http;
-mod in_cluster;
-mod inbox;
-mod link;
-mod local_reads;
-mod metrics;
-mod process;
-pub mod releases;
+pub mod exec;
+mod front;
+mod hub;
+mod net;
+mod reply;
 mod run;
-mod shard;
-mod slow_reads;
-mod tenant;
-mod trace;
-mod turn_start;
-mod turns;
-mod watch;
-mod watch_thread;
 
-pub use build::describe_build;
-pub use connection::WireVersions;
-pub use crash::{StackChecked, catch_crash_signals};
-pub use faults::{Faults, Partition, Slow};
-use handle::Handle;
-pub use process::descriptors::make_room_for_files;
-pub use process::log_queue;
-pub use process::startup::{Barred, handle_early_signals};
+pub use exec::build::describe_build;
+pub use exec::crash::{StackChecked, catch_crash_signals};
+pub use net::connection::WireVersions;
+pub use net::faults::{Faults, Partition, Slow};
 pub use run::run;

@@ -5,27 +5,34 @@ use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_config::NodeFolder;
 use roost_core::ids::{ClusterId, Incarnation};
 use roost_core::io::Input;
 use roost_core::{Node, Start};
+use roost_disk::{Claim, Disks};
+use roost_process::descriptors::Descriptors;
+use roost_process::random::random;
+use roost_process::startup::Barred;
+use roost_process::{listen, side_thread, startup};
 use roost_sdk::{App, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, timeout_at};
 use tracing::field::display;
 
-use crate::blocks::Blocks;
-use crate::build::Build;
-use crate::config::NodeFolder;
-use crate::crash::Crashes;
-use crate::disk::{self, Claim, Disks};
+use crate::control::{self, Control};
 use crate::driver::Driver;
-use crate::http::renewal;
-use crate::inbox::{Event, Inbox};
-use crate::process::descriptors::Descriptors;
-use crate::process::random::random;
-use crate::process::{listen, side_thread, startup};
-use crate::releases::Releases;
-use crate::{Barred, Handle, admin, clock, driver, http, link};
+use crate::exec::Exec;
+use crate::exec::blocks::Blocks;
+use crate::exec::build::Build;
+use crate::exec::crash::Crashes;
+use crate::exec::releases::Releases;
+use crate::front::http::renewal;
+use crate::front::{Front, http};
+use crate::hub::Hub;
+use crate::hub::client_threads::ClientThreads;
+use crate::hub::inbox::{Event, Inbox};
+use crate::net::{Net, link};
+use crate::{clock, driver};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -40,7 +47,7 @@ const STOP_POLL: Duration = Duration::from_millis(5);
 /// ends the process. After a crash in the app's code, the process runs its command line again.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
-    let wire = crate::connection::WireVersions::of_this_build(&folder.config().map);
+    let wire = crate::net::connection::WireVersions::of_this_build(&folder.config().map);
     wire.require("this build", wire.in_force).map_err(Barred)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -56,7 +63,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     crashes.last_client = None;
     let driver = {
         let _inside = runtime.enter();
-        let releases = Arc::new(Releases::open(&folder, admin::with_system_classes(app)));
+        let releases = Arc::new(Releases::open(&folder, control::with_system_classes(app)));
         start(folder, releases, Arc::clone(&build), blocks, &crashes)?
     };
     driver::drive(runtime, driver)?;
@@ -82,7 +89,7 @@ fn start(
     // First, so that a SIGHUP which comes while the disk is being opened is acted on.
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
-    let faults = crate::faults::FaultsInForce::resume(&folder)?;
+    let faults = crate::net::faults::FaultsInForce::resume(&folder)?;
     let (mut core, disks) = open_core(&folder, &releases, &inbox)?;
     let clock_file = clock::SettingFile::open(&folder.settings.data_dir, &folder.config().id)?;
     clock_file.saved().into_iter().for_each(|setting| core.carry_on_time(setting));
@@ -98,49 +105,52 @@ fn start(
     let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
     tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
-    let node = Handle::new(folder, releases, build, blocks, core, inbox, faults)?;
-    tokio::spawn(link::accept(node.clone(), peers));
+    let (threads, client_runtimes) = ClientThreads::new(folder.settings.threads.client())?;
+    let hub = Hub::open(folder, core, inbox, threads);
+    let exec = Exec::start(&hub, releases, build, blocks, client_runtimes)?;
+    let net = Net::open(&exec, faults);
+    let control = Control::open(&exec, &net);
+    let node = Front::open(&control);
+    tokio::spawn(link::accept(net, peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
-    tokio::spawn(wake_on_new_configs(node.clone()));
+    tokio::spawn(wake_on_new_configs(hub.clone()));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let crashes = crashes.listen()?;
     startup::finish();
-    let serving = node.clone();
+    let serving = control.clone();
     let (note_deadline, deadline) = tokio::sync::oneshot::channel();
     let told_to_stop = tokio::spawn(async move {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
-            () = admin::until_ready_to_restart(&serving, crashes) => {}
+            () = control::until_ready_to_restart(&serving, crashes) => {}
         }
         tracing::info!("stopping");
         let _ = note_deadline.send(Instant::now() + STOP_LIMIT);
     });
     let served = http::serve(&node, clients, async { drop(told_to_stop.await) })?;
-    let stopping = node.clone();
     tokio::spawn(async move {
         served.await;
         let earliest = Instant::now() + LEAST_TO_RECORD;
-        stop_cleanly(&stopping, deadline.await.map_or(earliest, |it| it.max(earliest))).await;
+        stop_cleanly(&hub, deadline.await.map_or(earliest, |it| it.max(earliest))).await;
     });
-    admin::start(&node);
+    control::start(&control);
     Driver::new(node, disks, clock_file)
 }
 
 /// Gives the core time to record its stop, so that its next start needs no quorum to confirm it.
-async fn stop_cleanly(node: &Handle, deadline: Instant) {
-    let shared = node.shared();
-    shared.inbox.push(Event::Input(Input::Stop));
+async fn stop_cleanly(node: &Hub, deadline: Instant) {
+    node.inbox.push(Event::Input(Input::Stop));
     let recorded = async {
-        while !shared.core.lock().shards().has_stopped() {
+        while !node.core.lock().shards().has_stopped() {
             tokio::time::sleep(STOP_POLL).await;
         }
     };
     if timeout_at(deadline, recorded).await.is_err() {
         tracing::warn!("the disk did not record the stop in time, so it counts as a crash");
     }
-    shared.inbox.push(Event::Stop);
+    node.inbox.push(Event::Stop);
 }
 
 /// A damaged disk is set aside, and the node starts empty and catches up from its peers.
@@ -163,14 +173,14 @@ fn open_core(
         })
     };
     let claim = Claim::of(&config, folder.me);
-    let (disks, mut core) = disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
+    let (disks, mut core) = roost_disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
     core.limit_effects(Descriptors::of_process().effects);
     Ok((core, disks))
 }
 
-async fn wake_on_new_configs(node: Handle) {
+async fn wake_on_new_configs(node: Hub) {
     let mut configs = node.folder().configs();
     while configs.changed().await.is_ok() {
-        node.shared().inbox.push(Event::Wake);
+        node.inbox.push(Event::Wake);
     }
 }

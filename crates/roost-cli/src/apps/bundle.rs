@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures_util::future::try_join_all;
 use roost_client::Method;
+use roost_config::{Bundle, FileHash};
 use roost_node::admin::releases::MAX_FILE_BYTES;
-use roost_node::config::{Bundle, FileHash};
 use serde::{Deserialize, Serialize};
 
 use crate::remote::Remote;

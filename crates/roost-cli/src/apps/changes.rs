@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use roost_client::Method;
+use roost_config::AppChange;
 use roost_core::ids::NodeId;
 use roost_node::admin::apps;
-use roost_node::config::AppChange;
-use roost_node::releases::ReleaseReport;
+use roost_node::exec::releases::ReleaseReport;
 
 use crate::remote::Remote;
 

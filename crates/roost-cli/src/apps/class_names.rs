@@ -1,14 +1,14 @@
-//! Lets a tenant's app have the names of compiled-in classes. [`ClassNames`](roost_node::config::ClassNames) has the rule.
+//! Lets a tenant's app have the names of compiled-in classes. [`ClassNames`](roost_config::ClassNames) has the rule.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::Method;
+use roost_config::{AppChange, Claim, ClusterConfig, ConfigChange, TenantApp};
 use roost_core::owner::backup::Filter;
-use roost_node::admin::catalog::Name;
-use roost_node::admin::claims::CLAIM_LASTS;
-use roost_node::config::{AppChange, Claim, ClusterConfig, ConfigChange, TenantApp};
+use roost_node::control::catalog::Name;
+use roost_node::control::claims::CLAIM_LASTS;
 use tokio::time::timeout;
 
 use super::changes;

@@ -12,8 +12,8 @@ mod watch;
 
 use anyhow::Result;
 use roost_client::Method;
+use roost_config::{ClusterConfig, DEFAULT_TENANT};
 use roost_node::admin::apps;
-use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

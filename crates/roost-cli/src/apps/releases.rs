@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use roost_client::{Method, Target};
+use roost_config::Bundle;
 use roost_node::admin::apps;
-use roost_node::config::Bundle;
-use roost_node::releases::{ReleaseReport, Usage};
+use roost_node::exec::releases::{ReleaseReport, Usage};
 use roost_sdk::runtime::DeployNumber;
 use serde::Serialize;
 use tokio::time::timeout;

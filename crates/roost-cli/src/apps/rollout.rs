@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::Method;
+use roost_config::{AppChange, Bundle, ClusterConfig, ConfigChange, Deploy, TenantApp};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::apps;
 use roost_node::admin::releases::LoadState;
-use roost_node::config::{AppChange, Bundle, ClusterConfig, ConfigChange, Deploy, TenantApp};
-use roost_node::releases::LoadFailure;
+use roost_node::exec::releases::LoadFailure;
 use roost_sdk::shape::Description;
 
 use super::{changes, class_names};

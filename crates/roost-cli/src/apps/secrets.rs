@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal, Read};
 
 use anyhow::{Context, Result, ensure};
 use roost_client::Target;
-use roost_node::admin::secrets::{MAX_VALUE_BYTES, SecretOrder};
-use roost_node::config::AppChange;
+use roost_config::AppChange;
+use roost_node::control::secrets::{MAX_VALUE_BYTES, SecretOrder};
 
 use super::{Rollout, Tenant, ask, changes};
 use crate::output;

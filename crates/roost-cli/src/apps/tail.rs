@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use roost_client::{Client, Method, Target};
 use roost_core::ids::NodeId;
 use roost_node::admin::{addressed_to, apps};
-use roost_node::releases::console::{LINES_PER_SECOND, LogLine, LogPage, LogQuery};
+use roost_node::exec::releases::console::{LINES_PER_SECOND, LogLine, LogPage, LogQuery};
 use roost_sdk::console::Level;
 use serde::Serialize;
 use tokio::time::sleep;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use roost_client::Target;
-use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
+use roost_config::{ClusterConfig, DEFAULT_TENANT};
 
 use super::Files;
 use super::deploy::deploy_files;

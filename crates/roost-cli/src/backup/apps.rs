@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 
 use anyhow::{Context, Result, ensure};
+use roost_config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
 use roost_core::ids::NodeId;
 use roost_core::owner::backup::Filter;
 use roost_core::time::Timestamp;
-use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 

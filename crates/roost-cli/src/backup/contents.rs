@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roost_core::owner::backup::FileId;
 use roost_node::admin::backup::Record;
-use roost_node::admin::catalog::Name;
+use roost_node::control::catalog::Name;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 #[derive(Default)]

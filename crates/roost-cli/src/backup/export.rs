@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_backup::Address;
 use roost_client::Target;
+use roost_config::Bundle;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
-use roost_node::config::Bundle;
 
 use super::continuous::{ErasedIds, Keys, When, mention_repeats, own_time, wait_if_recent};
 use super::cut::Cut;

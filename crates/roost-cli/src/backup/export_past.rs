@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use roost_backup::{Cut, Moment, Reader, Unrestorable};
+use roost_config::{Bundle, ClusterConfig};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Epoch, Filter};
 use roost_node::admin::backup::Record;
 use roost_node::admin::releases::{file_in_rows, file_key};
-use roost_node::config::{Bundle, ClusterConfig};
 
 use super::continuous::get::data_in;
 use super::continuous::{USUAL_SPREAD, When, check_class_names, config_of, print_warnings};

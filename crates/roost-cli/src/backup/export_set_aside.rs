@@ -5,12 +5,11 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use roost_config::{CONFIG_FILE, ClusterConfig};
 use roost_core::ids::Version;
 use roost_core::owner::backup::{Epoch, Export, Filter};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
-use roost_node::config::{CONFIG_FILE, ClusterConfig};
-use roost_node::disk;
 
 use super::format::Header;
 use super::output::{OpenObject, Output, Sink};
@@ -22,7 +21,7 @@ pub async fn write(folder: &Path, dir: Option<&Path>, filter: Filter, sink: Sink
     let charter = dir.filter(|_| !own.exists()).map_or(own, |dir| dir.join(CONFIG_FILE));
     let config = ClusterConfig::load(&charter).context("name a node's folder with --dir")?;
     super::export_past::check_filter(&config, &filter)?;
-    let node = disk::inspect_set_aside(folder, |owner, disk| {
+    let node = roost_disk::inspect_set_aside(folder, |owner, disk| {
         let is_known =
             owner.cluster == config.id && config.map.node_ids().any(|it| it == owner.node);
         ensure!(is_known, "{} does not know {owner}, whose data that is", charter.display());

@@ -8,13 +8,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use ring::digest::{self, SHA256};
+use roost_config::ClusterConfig;
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::Version;
 use roost_core::owner::backup::{Epoch, FileId};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::{MAX_RECORD_BYTES, Record};
-use roost_node::admin::catalog::Name;
-use roost_node::config::ClusterConfig;
+use roost_node::control::catalog::Name;
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 

@@ -5,9 +5,9 @@ use std::io::Write;
 use anyhow::Result;
 use roost_core::ids::Version;
 use roost_core::owner::DATA_PREFIX;
+use roost_disk::fields::Fields;
 use roost_node::admin::backup::Record;
-use roost_node::admin::catalog::Name;
-use roost_node::fields::Fields;
+use roost_node::control::catalog::Name;
 use serde::Serialize;
 use serde_json::value::RawValue;
 

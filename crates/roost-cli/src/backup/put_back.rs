@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use roost_client::{Client, Error, Method};
+use roost_config::ClusterConfig;
 use roost_core::cluster::{ClusterMap, Slot};
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::owner::Inspection;
@@ -17,9 +18,8 @@ use roost_core::owner::backup::{Inventory, PageNumber};
 use roost_core::owner::confined::{BACKED_UP_ELSEWHERE, shard_in};
 use roost_core::request::{Placement, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest, Record};
-use roost_node::admin::catalog::Name;
 use roost_node::admin::cuts::Packed;
-use roost_node::config::ClusterConfig;
+use roost_node::control::catalog::Name;
 use roost_sdk::shape::ShapeRecord;
 use serde::de::DeserializeOwned;
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roost_client::Method;
+use roost_config::{Bundle, PastSpans, ReleaseSpans, RunningSpans, TenantApp, Trial};
 use roost_core::time::Timestamp;
 use roost_node::admin::apps;
-use roost_node::config::{Bundle, PastSpans, ReleaseSpans, RunningSpans, TenantApp, Trial};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 

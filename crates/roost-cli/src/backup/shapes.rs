@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
+use roost_config::ConfigChange;
 use roost_core::owner::backup::Filter;
-use roost_node::config::ConfigChange;
 use roost_sdk::shape::ShapeRecord;
 
 use super::put_back::Options;

@@ -5,8 +5,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use roost_config::{CONFIG_FILE, ClusterConfig, FAULTS_FILE, Mode, Settings, files};
 use roost_core::cluster::{ClusterMap, Topology};
-use roost_node::config::{CONFIG_FILE, ClusterConfig, FAULTS_FILE, Mode, Settings, files};
 use serde::{Deserialize, Serialize};
 
 use super::Args;

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use roost_client::Target;
+use roost_config::{ClusterConfig, files};
 use roost_core::cluster::Topology;
-use roost_node::config::{ClusterConfig, files};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::ports::Ports;

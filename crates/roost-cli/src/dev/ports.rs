@@ -8,7 +8,7 @@ use std::io;
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
-use roost_node::config::Addresses;
+use roost_config::Addresses;
 use tokio::net::TcpSocket;
 
 const DEFAULT_FIRST: u16 = 7100;

@@ -6,7 +6,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use roost_node::config::Settings;
+use roost_config::Settings;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// A node stops within 5 s of SIGTERM, unless it is stuck.

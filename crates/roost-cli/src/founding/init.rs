@@ -4,8 +4,8 @@ use std::iter::repeat_n;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use roost_config::{Layout, Mode, files};
 use roost_core::cluster::{ClusterMap, Topology};
-use roost_node::config::{Layout, Mode, files};
 
 use super::machines::{self, Host, Machine};
 use crate::{listing, output};

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use roost_node::config::{Addresses, HostKey};
+use roost_config::{Addresses, HostKey};
 
 const FIRST_PORT: u16 = 7100;
 

@@ -9,11 +9,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 pub use machines::{Host, assign_ports, listeners};
+use roost_config::{
+    Addresses, Authority, CONFIG_FILE, ClusterConfig, Identity, Mode, NodeFolder, Settings, files,
+};
 use roost_core::cluster::{ClusterMap, Topology, TopologyError};
 use roost_core::ids::NodeId;
-use roost_node::config::{Addresses, Authority, CONFIG_FILE, ClusterConfig, Identity, Mode};
-use roost_node::config::{NodeFolder, Settings, files};
-use roost_node::disk::Claim;
+use roost_disk::Claim;
 
 use crate::operator::{Operator, TokenSigner, hex, random_bytes};
 
@@ -66,12 +67,8 @@ pub fn write_node(
     settings.save(folder)?;
     identity.save(folder, NodeFolder::IDENTITY)?;
     let data_dir = settings.resolve(folder)?.data_dir;
-    roost_node::disk::found(
-        &data_dir,
-        &Claim::of(config, node),
-        roost_core::shard::founding_preamble(),
-    )
-    .with_context(|| format!("cannot write {}", data_dir.display()))
+    roost_disk::found(&data_dir, &Claim::of(config, node), roost_core::shard::founding_preamble())
+        .with_context(|| format!("cannot write {}", data_dir.display()))
 }
 
 /// Gives each node in `dir` the configuration. A large one is half a megabyte, so they start with

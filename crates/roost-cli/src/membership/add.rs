@@ -3,10 +3,10 @@
 
 use anyhow::{Context, Result, ensure};
 use roost_client::{Method, Target};
+use roost_config::{ConfigChange, Layout};
 use roost_core::cluster::{MapChange, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
-use roost_node::admin::INVITATION_LIFE;
-use roost_node::config::{ConfigChange, Layout};
+use roost_node::control::INVITATION_LIFE;
 
 use super::join::{self, JoinToken};
 use crate::founding::{Host, assign_ports};

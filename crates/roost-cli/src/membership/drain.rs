@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::{Method, Target};
 use roost_core::ids::NodeId;
-use roost_node::admin::{NodeReport, addressed_to};
+use roost_node::admin::addressed_to;
+use roost_node::control::NodeReport;
 
 use crate::remote::Remote;
 use crate::status::Survey;

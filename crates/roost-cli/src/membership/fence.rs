@@ -9,15 +9,14 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_client::Method;
+use roost_config::{ClusterConfig, ConfigVersion};
 use roost_core::cluster::Waiver;
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::ChannelReport;
 use roost_node::admin::{FenceOrder, FencePlan};
-use roost_node::config::{ClusterConfig, ConfigVersion};
 
 use crate::remote::Remote;
-use crate::status::audits;
-use crate::status::{FenceCheck, Survey};
+use crate::status::{FenceCheck, Survey, audits};
 
 const PLANS: &str = "/v1/admin/fence-plan";
 const CHANNELS: &str = "/v1/admin/channels";

@@ -15,11 +15,11 @@ use futures_util::future::join_all;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
 use roost_client::{Client, Method};
+use roost_config::{CONFIG_FILE, ClusterConfig, Identity};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_node::admin::{Invitation, Welcome};
-use roost_node::config::{CONFIG_FILE, ClusterConfig, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::operator::{hex, random_bytes};

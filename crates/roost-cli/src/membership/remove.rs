@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
+use roost_config::{ClusterConfig, ConfigChange};
 use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
 use roost_core::ids::{NodeId, ShardId};
-use roost_node::config::{ClusterConfig, ConfigChange};
 
 use super::fence::{Caution, Refusal, fence};
 use super::stall::Stall;

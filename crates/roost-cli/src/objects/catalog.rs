@@ -17,7 +17,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{Filter, SlotTraffic};
-use roost_node::admin::catalog::{ListQuery, Listing, MAX_LISTED, Name};
+use roost_node::control::catalog::{ListQuery, Listing, MAX_LISTED, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 

@@ -6,9 +6,9 @@ use std::pin::pin;
 use anyhow::Result;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
-use roost_node::admin::catalog::{MAX_LISTED, Name, Summary};
-use roost_node::admin::ids::{IdPage, IdQuery, MAX_IDS};
-use roost_node::config::DEFAULT_TENANT;
+use roost_config::DEFAULT_TENANT;
+use roost_node::control::catalog::{MAX_LISTED, Name, Summary};
+use roost_node::control::ids::{IdPage, IdQuery, MAX_IDS};
 
 use super::{Batch, Catalog, Filter, check_filter};
 use crate::output::{print, printable};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Node, Target};
-use roost_node::config::DEFAULT_TENANT;
+use roost_config::DEFAULT_TENANT;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use roost_client::{Error, Method};
 use roost_core::ids::NodeId;
-use roost_node::admin::NodeReport;
-use roost_node::blocks::{Block, BlockList};
+use roost_node::control::NodeReport;
+use roost_node::exec::blocks::{Block, BlockList};
 
 use super::Remote;
 

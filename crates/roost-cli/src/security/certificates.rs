@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::Method;
-use roost_core::ids::NodeId;
-use roost_node::config::{
+use roost_config::{
     Authority, CONFIG_FILE, ClusterConfig, ConfigChange, NodeFolder, Settings, files,
 };
+use roost_core::ids::NodeId;
 
 use crate::operator::Operator;
 use crate::remote::{Remote, Targeted};

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roost_node::config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
+use roost_config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
 use serde_json::Value;
 
 use super::withdrawal::{connect, withdraw};

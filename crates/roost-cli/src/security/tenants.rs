@@ -5,8 +5,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
+use roost_config::{ConfigChange, Quota};
 use roost_core::time::Timestamp;
-use roost_node::config::{ConfigChange, Quota};
 
 use super::withdrawal::{connect, withdraw};
 use crate::apps::class_names;

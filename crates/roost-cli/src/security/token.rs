@@ -17,7 +17,7 @@ pub struct Args {
     /// Who holds it. Handlers see this, and idempotency keys are scoped to it
     subject: String,
     /// Whose objects it reaches
-    #[arg(long, default_value = roost_node::config::DEFAULT_TENANT)]
+    #[arg(long, default_value = roost_config::DEFAULT_TENANT)]
     tenant: String,
     /// How long it lasts, such as 15m, 12h or 90d
     #[arg(long, default_value = "1d", value_parser = humantime::parse_duration)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roost_client::Target;
-use roost_node::config::ConfigChange;
+use roost_config::ConfigChange;
 
 use crate::remote::Remote;
 

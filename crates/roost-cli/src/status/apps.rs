@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_node::releases::AppTrouble;
+use roost_node::exec::releases::AppTrouble;
 
 use super::Survey;
 use crate::output::printable;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use roost_config::ClusterConfig;
 use roost_core::cluster::{MEMBERS, Waiver};
 use roost_core::ids::ShardId;
-use roost_node::config::ClusterConfig;
 
 use super::survey::{ShardView, Survey};
 use crate::remote::Remote;

@@ -14,12 +14,11 @@ use std::fmt;
 
 use anyhow::Result;
 use roost_client::Target;
-use roost_core::cluster::MEMBERS;
-use roost_core::cluster::NodeState;
+use roost_config::{ClusterConfig, Layout, Mode};
+use roost_core::cluster::{MEMBERS, NodeState};
 use roost_core::ids::{NodeId, ShardId};
-use roost_node::blocks::Block;
-use roost_node::config::{ClusterConfig, Layout, Mode};
-use roost_node::disk::Usage;
+use roost_disk::Usage;
+use roost_node::exec::blocks::Block;
 use serde::Serialize;
 
 pub use self::confinements::confinements_in_the_way;

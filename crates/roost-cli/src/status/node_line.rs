@@ -7,8 +7,8 @@ use roost_client::Error;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::NodeId;
 use roost_core::shard::{Holding, ShardRole, ShardStatus};
-use roost_node::admin::NodeReport;
-use roost_node::disk::Usage;
+use roost_disk::Usage;
+use roost_node::control::NodeReport;
 use serde::Serialize;
 
 use crate::remote::Remote;

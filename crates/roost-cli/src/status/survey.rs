@@ -6,7 +6,7 @@ use roost_client::Error;
 use roost_core::cluster::{ClusterMap, Landmarks, MEMBERS, Waiver};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::shard::{ShardRole, ShardStatus, Status, waiver_for};
-use roost_node::admin::NodeReport;
+use roost_node::control::NodeReport;
 
 use crate::remote::Remote;
 

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use roost_config::ClusterConfig;
 use roost_core::ids::NodeId;
-use roost_node::config::ClusterConfig;
-use roost_node::disk::{self, Claim};
+use roost_disk::{self, Claim};
 use roost_sdk::App;
 
 /// Each would make writes or work wait until it is retired. Only the operator knows whether it was
@@ -21,7 +21,7 @@ pub fn unretired_members(
     let (mut record, build) = (config.shapes_in_use(), app.description());
     record.add_running(&build);
     let (mut gaps, mut found) = (Arc::new(record.gaps_of(&build)), BTreeSet::new());
-    disk::inspect(data_dir, &Claim::of(config, me), |disk| {
+    roost_disk::inspect(data_dir, &Claim::of(config, me), |disk| {
         let node = crate::replay::replay(config, me, disk, app.clone())?;
         for shard in config.map.shard_ids() {
             roost_core::owner::stored_json(&node.shards().storage().shard_view(shard), |value| {

@@ -12,11 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use roost_config::{CONFIG_FILE, ClusterConfig, DEFAULT_AUDIENCE, SETTINGS_FILE, Settings, files};
 use roost_core::codec::OLDEST_WIRE_VERSION;
-use roost_node::config::{
-    CONFIG_FILE, ClusterConfig, DEFAULT_AUDIENCE, SETTINGS_FILE, Settings, files,
-};
-use roost_node::disk;
 use roost_sdk::App;
 
 use crate::output;
@@ -140,7 +137,7 @@ impl StoppedNode {
 
     /// The configuration comes last, since it is what shows that the folder is done.
     fn save(&self) -> Result<()> {
-        disk::adopt(&self.settings.data_dir)?;
+        roost_disk::adopt(&self.settings.data_dir)?;
         self.config.save(&self.folder.join(CONFIG_FILE))
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_client::{Client, Method};
-use roost_node::admin::NodeReport;
+use roost_node::control::NodeReport;
 
 use crate::harness::{Cluster, NYC, until};
 

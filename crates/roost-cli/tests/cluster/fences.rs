@@ -3,9 +3,9 @@
 use std::process::Stdio;
 
 use roost_client::Method;
+use roost_config::ClusterConfig;
 use roost_core::ids::NodeId;
 use roost_node::admin::FencePlan;
-use roost_node::config::ClusterConfig;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 

@@ -25,8 +25,7 @@ fn a_folder_of_format_1_opens_and_its_objects_read_back() {
     let topology = Topology::parse(include_str!("../../../../topologies/world-10.json")).unwrap();
     let map = Arc::new(ClusterMap::found(&topology, 1));
     let (me, site) = (map.node_named("nyc1-0").unwrap(), map.site_named("nyc1").unwrap());
-    let (_disks, disk) =
-        roost_node::disk::open(&data, &adopt_old_data(&data, me), drop, Ok).unwrap();
+    let (_disks, disk) = roost_disk::open(&data, &adopt_old_data(&data, me), drop, Ok).unwrap();
     let (incarnation, classes, now) =
         (Incarnation(1), Arc::new(larkspur::app()), Default::default());
     let start = Start {

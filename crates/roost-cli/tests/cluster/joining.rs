@@ -1,6 +1,6 @@
 //! A node that has yet to join can always be removed, and joins though its founders are dead.
 
-use roost_node::config::ClusterConfig;
+use roost_config::ClusterConfig;
 
 use crate::fences::until_status_says;
 use crate::harness::{Cluster, NYC, copy_folder, get, put, roost};

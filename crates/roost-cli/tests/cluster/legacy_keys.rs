@@ -13,7 +13,7 @@ use roost_core::request::{IdempotencyKey, Operation, Request, Response};
 use roost_core::storage::{DiskEvent, DiskTask};
 use roost_core::time::{Instant, Now, Timestamp};
 use roost_core::{Node, Start};
-use roost_node::disk::Disks;
+use roost_disk::Disks;
 use roost_sdk::runtime::{Call, Caller};
 
 use crate::harness::{adopt_old_data, copy_folder};
@@ -38,7 +38,7 @@ impl Cores {
             let (sender, events) = mpsc::channel();
             let path = folder.join(&map.node(me).name);
             let (claim, on_event) = (adopt_old_data(&path, me), move |it| drop(sender.send(it)));
-            let (disks, disk) = roost_node::disk::open(&path, &claim, on_event, Ok).unwrap();
+            let (disks, disk) = roost_disk::open(&path, &claim, on_event, Ok).unwrap();
             let (incarnation, classes) = (Incarnation(me.0.into()), Arc::new(larkspur::app()));
             let now = Now { instant: Instant::default(), wall: WRITTEN_AT };
             let start = Start {

@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use roost_config::ClusterConfig;
 use roost_core::ids::SiteId;
-use roost_node::config::ClusterConfig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -246,7 +246,7 @@ async fn a_node_that_has_left_stays_closed_though_its_configuration_changes_as_i
     let mut cluster = Cluster::empty();
     cluster.init().await;
     let path = cluster.dir().join("nyc1-0");
-    let folder = roost_node::config::NodeFolder::open(&path).unwrap();
+    let folder = roost_config::NodeFolder::open(&path).unwrap();
     folder.close_for_good().unwrap();
     folder.revise(|config| config.declare_lost(roost_core::ids::NodeId(4))).unwrap();
     let saved = ClusterConfig::load(&path.join("charter.json")).unwrap();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 
-use roost_node::config::Settings;
+use roost_config::Settings;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::harness::{Cluster, NYC, until};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roost_node::config::ClusterConfig;
+use roost_config::ClusterConfig;
 use serde_json::Value;
 
 use crate::harness::{Cluster, NYC, copy_folder, get, put, until};

@@ -3,7 +3,7 @@
 use std::fs;
 
 use roost_client::Method;
-use roost_node::admin::NodeReport;
+use roost_node::control::NodeReport;
 use serde_json::json;
 
 use crate::harness::{Cluster, NYC, until};

@@ -37,7 +37,7 @@ async fn only_a_node_that_can_never_start_exits_with_the_status_that_ends_restar
     let last_status = unit_setting("RestartPreventExitStatus").unwrap().parse().ok();
     let mut cluster = Cluster::empty();
     cluster.init().await;
-    let open = |name| roost_node::config::NodeFolder::open(cluster.dir().join(name)).unwrap();
+    let open = |name| roost_config::NodeFolder::open(cluster.dir().join(name)).unwrap();
     open("nyc1-0").close_for_good().unwrap();
     let _in_use = open("nyc2-0");
 

@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use roost_client::{Client, Method};
-use roost_node::config::ClusterConfig;
+use roost_config::ClusterConfig;
 use serde_json::{Value, json};
 
 use crate::backup::sealed;

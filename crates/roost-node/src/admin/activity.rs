@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use roost_config::SYSTEM_TENANT;
 use roost_core::cluster::ClusterMap;
 use roost_core::route::{LinkHealth, LinkState};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::Name;
-use crate::config::SYSTEM_TENANT;
-use crate::{Handle, clock};
+use crate::clock;
+use crate::control::Control;
+use crate::control::catalog::Name;
 
 /// Rates come from two readings this far apart, so a node keeps no history for them.
 const WINDOW: Duration = Duration::from_millis(500);
@@ -48,7 +49,7 @@ pub struct SlowLink {
 }
 
 impl Activity {
-    pub(super) async fn sample(node: &Handle) -> Self {
+    pub(super) async fn sample(node: &Control) -> Self {
         let (began, before) =
             (Instant::now(), node.with_node(|core| core.context().counters.clone()));
         tokio::time::sleep(WINDOW).await;

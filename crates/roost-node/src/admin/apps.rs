@@ -4,18 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Request};
+use roost_config::{AppChange, ClusterConfig, ConfigChange, Deploy, TenantApp};
 use roost_sdk::runtime::DeployNumber;
 use tokio::time::timeout;
 
-use super::allowances::{self, MAX_CHANGE_BYTES};
 use super::succession::{self, Succession};
-use super::{ledger, release_files, releases, require_addressee, secrets};
-use crate::client::{Methods, Problem, Response, json, parse};
-use crate::config::{AppChange, ClusterConfig, ConfigChange, Deploy, TenantApp};
-use crate::file_work::beside;
-use crate::releases::ReleaseReport;
-use crate::releases::console::{LogPage, LogQuery};
-use crate::{Handle, clock};
+use super::{releases, require_addressee};
+use crate::clock;
+use crate::control::allowances::MAX_CHANGE_BYTES;
+use crate::control::{Control, allowances, ledger, release_files, secrets};
+use crate::exec::releases::ReleaseReport;
+use crate::exec::releases::console::{LogPage, LogQuery};
+use crate::hub::file_work::beside;
+use crate::reply::{Methods, Problem, Response, json, parse};
 
 const PREFIX: &str = "/v1/admin/apps/";
 /// A command takes a node that is silent for much longer to be down.
@@ -32,7 +33,7 @@ pub(super) fn parts_of(path: &str) -> Option<(&str, &str)> {
 
 /// All that a deployer may ask under `/v1/admin/`.
 pub(crate) async fn serve_deployer(
-    node: &Handle,
+    node: &Control,
     own: &str,
     request: &Request<Bytes>,
 ) -> Result<Response, Problem> {
@@ -69,7 +70,7 @@ fn is_for_admins(change: &AppChange) -> bool {
 }
 
 pub(super) async fn serve(
-    node: &Handle,
+    node: &Control,
     (tenant, action): (&str, &str),
     request: &Request<Bytes>,
 ) -> Result<Response, Problem> {
@@ -101,7 +102,7 @@ pub(super) async fn serve(
 }
 
 /// Returns the app as it is afterwards. Repeating the call is harmless.
-async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<TenantApp, Problem> {
+async fn change(node: &Control, tenant: &str, change: AppChange) -> Result<TenantApp, Problem> {
     if let AppChange::Deploy(deploy) = &change
         && releases::are_stored(node, tenant, &deploy.bundle).await?.contains(&false)
     {
@@ -179,8 +180,8 @@ fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {
 }
 
 /// Waits a little for the node to serve that deploy.
-async fn report(node: &Handle, tenant: &str, deploy: DeployNumber) -> ReleaseReport {
-    let releases = &node.shared().releases;
+async fn report(node: &Control, tenant: &str, deploy: DeployNumber) -> ReleaseReport {
+    let releases = &node.exec.releases;
     if node.folder().glance().latest_deploy() < deploy {
         // Peers pass the news on too, but only with their next message.
         let node = node.clone();
@@ -191,8 +192,8 @@ async fn report(node: &Handle, tenant: &str, deploy: DeployNumber) -> ReleaseRep
 }
 
 /// Waits a little for a line.
-async fn read_log(node: &Handle, tenant: &str, query: LogQuery) -> LogPage {
-    let console = &node.shared().releases.tenant(tenant).console;
+async fn read_log(node: &Control, tenant: &str, query: LogQuery) -> LogPage {
+    let console = &node.exec.releases.tenant(tenant).console;
     if let Some(cursor) = query.after {
         let _ = timeout(LONGEST_WAIT, console.until_past(cursor)).await;
     }

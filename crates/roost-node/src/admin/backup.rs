@@ -6,6 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_config::SYSTEM_TENANT;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, ObjectKey, SiteId};
 use roost_core::owner::Inspection;
@@ -18,12 +19,10 @@ use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use roost_sdk::runtime::Caller;
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{Name, inspect};
 use super::cuts::Packed;
-use super::own_request;
-use crate::Handle;
-use crate::client::{Problem, Response, json};
-use crate::config::SYSTEM_TENANT;
+use crate::control::catalog::{Name, inspect};
+use crate::control::{Control, own_request};
+use crate::reply::{Problem, Response, json};
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;
@@ -179,7 +178,7 @@ impl Record {
 }
 
 /// Those of the ids that have data or work, or that an import has claimed.
-pub(super) async fn in_use(node: &Handle, names: Vec<Name>) -> Result<Vec<Name>, Problem> {
+pub(super) async fn in_use(node: &Control, names: Vec<Name>) -> Result<Vec<Name>, Problem> {
     let answers = stream::iter(names).map(|name| async move {
         let Inspection { exists, importing, has_work, .. } = inspect(node, name.key()?).await?;
         let is_free = !exists && importing == Some(false) && has_work == Some(false);
@@ -206,7 +205,7 @@ pub enum PutBackOrder {
     Step(Packed<ReplacementStep>),
 }
 
-pub(super) async fn put_back(node: &Handle, request: PutBackRequest) -> Result<Response, Problem> {
+pub(super) async fn put_back(node: &Control, request: PutBackRequest) -> Result<Response, Problem> {
     let PutBackRequest { name, birth_site, order } = request;
     if !node.map().wire_6_in_force() {
         return Err(Problem::new(503, "unavailable", "this needs `roost finish-upgrade`"));
@@ -234,7 +233,7 @@ pub(super) fn tenants_object(name: &Name) -> Result<ObjectKey, Problem> {
 
 /// The records are of different objects, since they are put back all at once.
 pub(super) async fn import(
-    node: &Handle,
+    node: &Control,
     (file, records): (FileId, Vec<(Record, PageNumber)>),
 ) -> Vec<Imported> {
     let outcomes = stream::iter(records).map(|(record, number)| async move {
@@ -254,7 +253,7 @@ pub(super) async fn import(
 }
 
 async fn import_one(
-    node: &Handle,
+    node: &Control,
     file: FileId,
     record: &Record,
     number: PageNumber,

@@ -4,9 +4,9 @@ use roost_core::ids::{ShardId, SiteId};
 use roost_core::owner::confined::{confinements, objects_and_their_sites};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{Name, current_view};
-use crate::Handle;
-use crate::client::Problem;
+use crate::control::Control;
+use crate::control::catalog::{Name, current_view};
+use crate::reply::Problem;
 
 /// Confined objects have no index, so a search reads every object. This many take a moment.
 const SEARCHED_AT_ONCE: usize = 10_000;
@@ -36,7 +36,7 @@ pub struct Confinement {
     pub names: Vec<Name>,
 }
 
-pub(super) async fn read(node: &Handle, query: Query) -> Result<Page, Problem> {
+pub(super) async fn read(node: &Control, query: Query) -> Result<Page, Problem> {
     let view = current_view(node, query.shard).await;
     let view =
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;

@@ -14,8 +14,9 @@ use roost_core::time::Timestamp;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::client::Problem;
-use crate::{Handle, clock};
+use crate::clock;
+use crate::control::Control;
+use crate::reply::Problem;
 
 /// Longer than a commit takes anywhere.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,7 +59,7 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Packed<T> {
 
 /// Answers once what the order asks is committed.
 pub(super) async fn order(
-    node: &Handle,
+    node: &Control,
     (shard, order): (ShardId, Order),
 ) -> Result<OrderDone, Problem> {
     node.input(Input::Backup(shard, order.clone()));
@@ -78,9 +79,9 @@ pub(super) async fn order(
 }
 
 pub(super) async fn read(
-    node: &Handle,
+    node: &Control,
     Reading { shard, epoch, query }: Reading,
-) -> Result<crate::client::Response, Problem> {
+) -> Result<crate::reply::Response, Problem> {
     let cut = node.with_node(|core| core.shards().storage().pinned(shard, &epoch.pin()));
     let cut = cut.ok_or_else(|| Problem::new(404, "no_cut", "this node does not keep that cut"))?;
     let _turn = READING.lock().await;
@@ -92,7 +93,7 @@ pub(super) async fn read(
     let answer = tokio::task::spawn_blocking(move || {
         let began = clock::instant();
         let answer = query.0.answer(&cut);
-        let answer = crate::client::json(&Packed(answer));
+        let answer = crate::reply::json(&Packed(answer));
         let took = (clock::instant() - began).min(LONGEST_CHARGE);
         node.with_node(|core| core.scheduler().charge(Job::Backups, began, took));
         answer

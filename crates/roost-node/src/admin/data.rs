@@ -4,13 +4,13 @@ use bytes::Bytes;
 use roost_core::copier::Page;
 use roost_core::ids::{ShardId, Version};
 use roost_core::owner::{Presence, TenantRows};
+use roost_disk::fields::Fields;
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{Name, current_view};
 use super::cuts::Packed;
-use crate::Handle;
-use crate::client::{Problem, Response, json};
-use crate::fields::Fields;
+use crate::control::Control;
+use crate::control::catalog::{Name, current_view};
+use crate::reply::{Problem, Response, json};
 
 /// It all goes in one answer, so that it is of one version.
 const MAX_BYTES: usize = 16 << 20;
@@ -26,7 +26,7 @@ pub struct ObjectData {
 }
 
 /// For the leader of the shard that has the object, as is [`show`].
-pub(super) async fn read(node: &Handle, object: (ShardId, Name)) -> Result<Response, Problem> {
+pub(super) async fn read(node: &Control, object: (ShardId, Name)) -> Result<Response, Problem> {
     with_data(node, object, MAX_BYTES, |data, is_whole| {
         let detail = || format!("it has over {} MiB; use `--at`, or an export", MAX_BYTES >> 20);
         is_whole
@@ -37,7 +37,7 @@ pub(super) async fn read(node: &Handle, object: (ShardId, Name)) -> Result<Respo
 }
 
 /// The start of what `roost get` prints. It is text, since a browser would round long numbers.
-pub(super) async fn show(node: &Handle, object: (ShardId, Name)) -> Result<Response, Problem> {
+pub(super) async fn show(node: &Control, object: (ShardId, Name)) -> Result<Response, Problem> {
     let (config, Name { tenant, class, .. }) = (node.folder().config(), object.1.clone());
     with_data(node, object, MAX_BYTES_SHOWN, move |ObjectData { version, rows, .. }, is_whole| {
         let (shapes, _) = config.shapes_of(&tenant, &class);
@@ -49,13 +49,13 @@ pub(super) async fn show(node: &Handle, object: (ShardId, Name)) -> Result<Respo
     .await
 }
 
-pub(super) fn has_class(node: &Handle, Name { tenant, class, .. }: &Name) -> bool {
+pub(super) fn has_class(node: &Control, Name { tenant, class, .. }: &Name) -> bool {
     node.folder().config().shapes_of(tenant, class).0.class(class).is_some()
 }
 
 /// `answer` gets the rows up to about `max_bytes`, and whether those are all.
 async fn with_data(
-    node: &Handle,
+    node: &Control,
     (shard, name): (ShardId, Name),
     max_bytes: usize,
     answer: impl FnOnce(ObjectData, bool) -> Result<Response, Problem> + Send + 'static,

@@ -5,10 +5,9 @@ use roost_core::request::Operation;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::catalog::Name;
-use super::own_request;
-use crate::Handle;
-use crate::client::Problem;
+use crate::control::catalog::Name;
+use crate::control::{Control, own_request};
+use crate::reply::Problem;
 
 #[derive(Serialize, Deserialize)]
 pub struct Query {
@@ -17,7 +16,7 @@ pub struct Query {
 }
 
 /// This node's build need not have the object's class: that may be why its work failed.
-pub(super) async fn pass_on(node: &Handle, query: Query) -> Result<Value, Problem> {
+pub(super) async fn pass_on(node: &Control, query: Query) -> Result<Value, Problem> {
     if matches!(query.order, FailedOrder::RetryUnlessRefused(_)) && !node.map().wire_7_in_force() {
         return Err(Problem::new(422, "bad_arguments", "that order needs `roost finish-upgrade`"));
     }

@@ -6,19 +6,20 @@
 //! plan there, or else must take its nodes for fenced. No shard needs to serve for any of this.
 //!
 //! Plans are kept in the node's folder, and never lapse: one may have become a fence out of earshot.
-//! Each function must run [`with_files`](Handle::with_files), which makes it atomic.
+//! Each function must run [`with_files`](Control::with_files), which makes it atomic.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roost_config::files;
 use roost_core::ids::NodeId;
 use roost_core::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::client::Problem;
-use crate::config::files;
-use crate::{Handle, clock};
+use crate::clock;
+use crate::control::Control;
+use crate::reply::Problem;
 
 const PLANS_FILE: &str = "fence-plans.json";
 
@@ -49,20 +50,20 @@ struct KeptPlan {
 }
 
 /// Returns the other plans that this node holds.
-pub(super) fn keep(node: &Handle, plan: FencePlan) -> Result<Vec<FencePlan>, Problem> {
+pub(super) fn keep(node: &Control, plan: FencePlan) -> Result<Vec<FencePlan>, Problem> {
     let mut kept = load_without(node, plan.run)?;
     let others = kept.iter().map(|it| it.plan.clone()).collect();
-    kept.push(KeptPlan { plan, taken: (node.shared().started, clock::instant()) });
+    kept.push(KeptPlan { plan, taken: (node.started, clock::instant()) });
     save(node, &kept).map(|()| others)
 }
 
-pub(super) fn forget(node: &Handle, run: u64) -> Result<(), Problem> {
+pub(super) fn forget(node: &Control, run: u64) -> Result<(), Problem> {
     save(node, &load_without(node, run)?)
 }
 
-pub(super) fn carry_out(node: &Handle, order: &FenceOrder) -> Result<(), Problem> {
+pub(super) fn carry_out(node: &Control, order: &FenceOrder) -> Result<(), Problem> {
     let is_current = |KeptPlan { plan, taken: (started, at) }: &KeptPlan| {
-        (plan.run, plan.decider, *started) == (order.run, node.me(), node.shared().started)
+        (plan.run, plan.decider, *started) == (order.run, node.me(), node.started)
             && clock::instant() - *at < LONGEST_CHECK
     };
     if !load(node).map_err(failed)?.iter().any(is_current) {
@@ -72,7 +73,7 @@ pub(super) fn carry_out(node: &Handle, order: &FenceOrder) -> Result<(), Problem
     node.folder().learn(order.news.get().as_bytes()).map_err(super::unusable("bad_news"))
 }
 
-fn load(node: &Handle) -> Result<Vec<KeptPlan>> {
+fn load(node: &Control) -> Result<Vec<KeptPlan>> {
     let path = node.folder().path_of(PLANS_FILE);
     if !path.try_exists()? {
         return Ok(Vec::new());
@@ -81,13 +82,13 @@ fn load(node: &Handle) -> Result<Vec<KeptPlan>> {
     kept.with_context(|| format!("{} is damaged; copy another node's", path.display()))
 }
 
-fn load_without(node: &Handle, run: u64) -> Result<Vec<KeptPlan>, Problem> {
+fn load_without(node: &Control, run: u64) -> Result<Vec<KeptPlan>, Problem> {
     let mut kept = load(node).map_err(failed)?;
     kept.retain(|it| it.plan.run != run);
     Ok(kept)
 }
 
-fn save(node: &Handle, kept: &[KeptPlan]) -> Result<(), Problem> {
+fn save(node: &Control, kept: &[KeptPlan]) -> Result<(), Problem> {
     let json = serde_json::to_vec(kept).expect("a plan has string keys");
     files::write(&node.folder().path_of(PLANS_FILE), json).map_err(failed)
 }

@@ -4,58 +4,35 @@
 //! console's static files, the description of the cluster, and joining, which has its own token.
 
 pub mod activity;
-mod after_crash;
-mod allowances;
 pub mod apps;
 pub mod backup;
-mod blocks;
-pub mod catalog;
-pub mod claims;
 pub mod confinements;
 mod console;
 pub mod cuts;
 pub mod data;
-mod deploys;
-mod drains;
 pub mod failed;
 mod fences;
-pub mod ids;
-mod landmarks;
-mod ledger;
-mod lifespans;
 mod reach;
-mod release_files;
-mod release_loading;
 pub mod releases;
-mod report;
-pub mod secrets;
-pub mod shipping;
-mod shipping_shard;
 mod succession;
-mod upkeep;
-mod widening;
 
 use std::fmt::Display;
 
 use bytes::Bytes;
 use http::Method;
+use roost_config::{ClusterConfig, ConfigChange, SYSTEM_TENANT, check_new_key};
 use roost_core::cluster::NodeState;
-use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::request::{Operation, Request};
-use roost_sdk::App;
-use roost_sdk::runtime::{Call, Caller};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::after_crash::until_ready_to_restart;
 pub use self::fences::{FenceOrder, FencePlan};
-pub use self::ledger::{ErasureNote, INVITATION_LIFE};
 pub use self::reach::REACH_TIMEOUT;
-pub use self::report::NodeReport;
-use crate::Handle;
-use crate::client::{Methods, Problem, Response, json, parse};
-use crate::config::{ClusterConfig, ConfigChange, SYSTEM_TENANT, check_new_key};
+use crate::control::{
+    Control, NodeReport, blocks, catalog, drains, ids, ledger, report, secrets, shipping,
+};
+use crate::reply::{Methods, Problem, Response, json, parse, unusable};
 
 const ADDRESSEE: &str = "node=";
 
@@ -82,36 +59,8 @@ pub struct Welcome {
     pub config: ClusterConfig,
 }
 
-pub(crate) fn with_system_classes(app: App) -> App {
-    app.with_class::<ledger::Ledger>()
-        .with_class::<release_files::StoredFile>()
-        .with_class::<release_files::FileList>()
-        .with_class::<allowances::Allowance>()
-        .with_class::<secrets::Vault>()
-}
-
-/// Starts the background tasks.
-pub(crate) fn start(node: &Handle) {
-    tokio::spawn(upkeep::enlist(node.clone()));
-    tokio::spawn(deploys::follow_deploys(node.clone()));
-    tokio::spawn(claims::end_abandoned(node.clone()));
-    tokio::spawn(secrets::keep_ready(node.clone()));
-    tokio::spawn(shipping::start_when_needed(node.clone()));
-    tokio::spawn(ids::answer_peers(node.clone()));
-    tokio::spawn(widening::widen(node.clone()));
-    tokio::spawn(blocks::follow_changes(node.clone()));
-    tokio::spawn(drains::watch_members(node.clone()));
-    tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
-    if node.is_open() {
-        tokio::spawn(crate::link::take_up_missed_faults(node.clone()));
-    } else {
-        tokio::spawn(upkeep::get_informed(node.clone()));
-        tokio::spawn(upkeep::measure_round_trips(node.clone()));
-    }
-}
-
 pub(crate) async fn serve(
-    node: Handle,
+    node: Control,
     request: http::Request<Bytes>,
 ) -> Result<Response, Problem> {
     let (node, folder, body) = (&node, node.folder(), request.body());
@@ -131,7 +80,7 @@ pub(crate) async fn serve(
         }
         "/v1/admin/trace" if methods.take(Method::GET) => {
             let busy = || Problem::new(409, "tracing", "another trace is being recorded");
-            json(&crate::trace::record().await.ok_or_else(busy)?)
+            json(&crate::hub::trace::record().await.ok_or_else(busy)?)
         }
         "/v1/admin/list" if methods.take(Method::POST) => {
             json(&catalog::list(node, parse(body)?).await?)
@@ -224,7 +173,7 @@ pub(crate) async fn serve(
             json(&drains::take_back(node, parse(body)?))
         }
         "/v1/admin/blocks" if methods.take(Method::PUT) => {
-            node.shared().blocks.merge(parse(body)?);
+            node.exec.blocks.merge(parse(body)?);
             let not_saved = |why| Problem::new(500, "not_saved", format!("{why:#}"));
             json(&blocks::save(node).await.map_err(not_saved)?)
         }
@@ -256,9 +205,9 @@ pub(crate) async fn serve(
     })
 }
 
-async fn charter(node: &Handle) -> Response {
+async fn charter(node: &Control) -> Response {
     let config = node.folder().config();
-    crate::file_work::beside(move || json(&*config)).await
+    crate::hub::file_work::beside(move || json(&*config)).await
 }
 
 /// The path of a request that is meant for one node, and not for another that has its address now.
@@ -266,7 +215,7 @@ pub fn addressed_to(node: NodeId, path: &str) -> String {
     format!("{path}?{ADDRESSEE}{node}")
 }
 
-fn require_addressee(node: &Handle, query: Option<&str>) -> Result<(), Problem> {
+fn require_addressee(node: &Control, query: Option<&str>) -> Result<(), Problem> {
     let addressee = query.and_then(|query| query.strip_prefix(ADDRESSEE));
     if addressee.is_some_and(|id| id != node.me().to_string()) {
         let detail = format!("another node, {}, has this address", node.folder().settings.name);
@@ -275,7 +224,7 @@ fn require_addressee(node: &Handle, query: Option<&str>) -> Result<(), Problem> 
     Ok(())
 }
 
-async fn propose(node: &Handle, proposal: Proposal) -> Result<(), Problem> {
+async fn propose(node: &Control, proposal: Proposal) -> Result<(), Problem> {
     let Proposal { after, change } = proposal;
     if let ConfigChange::AddTokenKey(key) = &change {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
@@ -286,7 +235,7 @@ async fn propose(node: &Handle, proposal: Proposal) -> Result<(), Problem> {
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.
-fn leave(node: &Handle) -> Result<(), Problem> {
+fn leave(node: &Control) -> Result<(), Problem> {
     if node.map().node(node.me()).state == NodeState::Active {
         return Err(Problem::new(409, "in_service", "`roost remove` has not retired this node"));
     }
@@ -295,7 +244,7 @@ fn leave(node: &Handle) -> Result<(), Problem> {
     kill_process(getpid(), Signal::TERM).map_err(|error| failed(&error))
 }
 
-async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
+async fn welcome(node: &Control, id: String) -> Result<Welcome, Problem> {
     // Anyone may call this, so what reaches the ledger is kept small.
     if id.len() > 64 {
         return Err(Problem::new(422, "bad_arguments", "that is not a join token"));
@@ -304,27 +253,4 @@ async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
     ledger::refresh(node).await?;
     let sealed = ledger::redeem(node, &id).await?;
     Ok(Welcome { sealed, config: ClusterConfig::clone(&node.folder().config()) })
-}
-
-/// A request in Roost's own name.
-fn own_request(object: ObjectKey, operation: Operation) -> Request {
-    Request::new(object, operation, Caller::Itself)
-}
-
-/// Calls an object of Roost's own tenant.
-async fn call_own_object<R: serde::de::DeserializeOwned>(
-    node: &Handle,
-    object: ObjectKey,
-    operation: fn(Call) -> Operation,
-    method: &str,
-    args: serde_json::Value,
-) -> Result<R, Problem> {
-    let call = Call { method: method.to_owned(), args: args.to_string().into() };
-    let (result, _) = Problem::check(node.request(own_request(object, operation(call))).await)?;
-    serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
-}
-
-/// A 422 that gives the error's whole chain of causes.
-fn unusable(code: &'static str) -> impl FnOnce(anyhow::Error) -> Problem {
-    move |error| Problem::new(422, code, format!("{error:#}"))
 }

@@ -5,21 +5,21 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use roost_config::SYSTEM_TENANT;
 use roost_core::ids::ObjectKey;
 use roost_sdk::Class;
 use tokio::time::timeout;
 
-use super::catalog::inspect;
-use super::ledger::Ledger;
-use crate::Handle;
-use crate::config::SYSTEM_TENANT;
+use crate::control::Control;
+use crate::control::catalog::inspect;
+use crate::control::ledger::Ledger;
 
 /// Time for a new link and a detour, and less than a gateway waits.
 pub const REACH_TIMEOUT: Duration = Duration::from_millis(3500);
 
 /// Those of the named sites from which no answer comes. It asks as a client would, so a cut that
 /// calls can go round does not count.
-pub(super) async fn unreached(node: &Handle, sites: Vec<String>) -> Vec<String> {
+pub(super) async fn unreached(node: &Control, sites: Vec<String>) -> Vec<String> {
     let map = node.map();
     let asked = map.sites.iter().filter(|site| sites.contains(&site.name));
     let probes = asked.map(async |site| {

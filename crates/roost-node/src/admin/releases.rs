@@ -5,18 +5,16 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures_util::future::try_join_all;
+use roost_config::{Bundle, FileHash};
 use roost_sdk::shape::Description;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-pub use super::release_files::MAX_FILE_BYTES;
-pub use super::release_files::{in_rows as file_in_rows, key as file_key};
-use super::release_loading::MAX_FILES;
-use super::{release_files, release_loading};
-use crate::Handle;
-use crate::client::Problem;
-use crate::config::{Bundle, FileHash};
-use crate::releases::LoadFailure;
+pub use crate::control::release_files::{MAX_FILE_BYTES, in_rows as file_in_rows, key as file_key};
+use crate::control::release_loading::MAX_FILES;
+use crate::control::{Control, release_files, release_loading};
+use crate::exec::releases::LoadFailure;
+use crate::reply::Problem;
 
 /// A command takes a node that is silent for much longer to be down.
 const LOAD_WAIT: Duration = Duration::from_secs(1);
@@ -32,7 +30,7 @@ pub enum LoadState {
 
 /// Whether the cluster has each of the files. Those that it has are kept for the deploy.
 pub(super) async fn are_stored(
-    node: &Handle,
+    node: &Control,
     tenant: &str,
     bundle: &Bundle,
 ) -> Result<Vec<bool>, Problem> {
@@ -51,18 +49,18 @@ pub(super) async fn are_stored(
     try_join_all(bundle.0.values().map(is_stored)).await
 }
 
-pub(super) async fn upload(node: &Handle, base64: String) -> Result<FileHash, Problem> {
+pub(super) async fn upload(node: &Control, base64: String) -> Result<FileHash, Problem> {
     let contents = STANDARD.decode(base64).map_err(|why| Problem::new(422, "bad_file", why))?;
     release_files::store(node, &contents).await
 }
 
 /// In base64.
-pub(super) async fn download(node: &Handle, hash: FileHash) -> Result<String, Problem> {
+pub(super) async fn download(node: &Control, hash: FileHash) -> Result<String, Problem> {
     let contents = release_files::fetch(node, &hash).await;
     Ok(STANDARD.encode(contents.map_err(|why| Problem::new(503, "unavailable", why))?))
 }
 
-pub(super) async fn load(node: &Handle, tenant: &str, bundle: Bundle) -> LoadState {
+pub(super) async fn load(node: &Control, tenant: &str, bundle: Bundle) -> LoadState {
     match timeout(LOAD_WAIT, release_loading::load(node, tenant, &bundle)).await {
         Ok(Ok(app)) => LoadState::Loaded(app.description().into()),
         Ok(Err(why)) => LoadState::Failed(why),

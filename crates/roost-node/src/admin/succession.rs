@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use roost_config::{Bundle, Deploy, PastSpans, ReleaseSpans, RunningSpans, Share, TenantApp};
 use roost_sdk::App;
 use roost_sdk::shape::Misfit;
 use tokio::time::timeout;
 
-use super::{release_files, release_loading};
-use crate::client::Problem;
-use crate::config::{Bundle, Deploy, PastSpans, ReleaseSpans, RunningSpans, Share, TenantApp};
-use crate::releases::LoadFailure;
-use crate::{Handle, clock};
+use crate::clock;
+use crate::control::{Control, release_files, release_loading};
+use crate::exec::releases::LoadFailure;
+use crate::reply::Problem;
 
 /// Past this the command tries another node, since this one's disk may hang.
 const LOADS_WITHIN: Duration = Duration::from_secs(4);
@@ -28,7 +28,7 @@ pub struct Succession {
 
 impl Succession {
     pub async fn of(
-        node: &Handle,
+        node: &Control,
         tenant: &str,
         app: &TenantApp,
         deploy: &Deploy,
@@ -71,7 +71,7 @@ impl Succession {
 
 /// `None` if the release is unusable or lost.
 pub async fn spans_of(
-    node: &Handle,
+    node: &Control,
     tenant: &str,
     bundle: &Bundle,
 ) -> Result<Option<ReleaseSpans>, Problem> {
@@ -83,7 +83,7 @@ fn spans_in(app: &App) -> ReleaseSpans {
 }
 
 async fn load_if_usable(
-    node: &Handle,
+    node: &Control,
     tenant: &str,
     bundle: &Bundle,
 ) -> Result<Option<Arc<App>>, Problem> {
@@ -98,7 +98,7 @@ async fn load_if_usable(
     }
 }
 
-async fn is_lost(node: &Handle, bundle: &Bundle) -> Result<bool, Problem> {
+async fn is_lost(node: &Control, bundle: &Bundle) -> Result<bool, Problem> {
     let stored =
         try_join_all(bundle.0.values().map(|hash| release_files::want(node, hash))).await?;
     Ok(stored.contains(&false))

@@ -12,12 +12,12 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 
 use roost_core::time::ClockSetting;
+use roost_process::side_thread;
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{NANOS_PER_MILLI, boot_id, instant, nanos};
-use crate::process::side_thread;
 
 /// Earlier releases pass over this name.
 const FILE: &str = "clock";

@@ -18,12 +18,13 @@ use tokio::time::{sleep, timeout};
 use tracing::{Instrument, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blocks::Work;
-use crate::crash::Witnessed;
-use crate::in_cluster::AppOf;
-use crate::releases::Running;
-use crate::tenant::LatestRun;
-use crate::{Handle, admin, clock};
+use crate::clock;
+use crate::control::{Control, secrets};
+use crate::exec::blocks::Work;
+use crate::exec::crash::Witnessed;
+use crate::exec::in_cluster::AppOf;
+use crate::exec::releases::Running;
+use crate::exec::tenant::LatestRun;
 
 struct EffectWork {
     object: ObjectKey,
@@ -57,11 +58,11 @@ impl Work for EffectWork {
 /// An object, and the key of one of its effects.
 type EffectId = (ObjectKey, String);
 
-pub fn run_effect(node: &Handle, effect: EffectRun) {
-    let (shared, ticket) = (node.shared(), effect.ticket.clone());
+pub fn run_effect(node: &Control, effect: EffectRun) {
+    let (exec, ticket) = (&node.exec, effect.ticket.clone());
     let id = (ticket.object.clone(), effect.key.clone());
     let (name, args) = (effect.name.clone(), effect.args.clone());
-    let is_deployed = node.app_of(&ticket.object).release().is_some();
+    let is_deployed = node.exec.app_of(&ticket.object).release().is_some();
     let work = Arc::new(EffectWork { object: ticket.object.clone(), name, args, is_deployed });
     // Its pool's threads may all hang, which may be why it was blocked.
     if let Err(blocked) = require_unblocked(node, &work) {
@@ -71,21 +72,21 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     // first could act after the callback had heard so. So the first stands for the second, and
     // takes its ticket, since the core counts an error only from the latest run.
     let latest = LatestRun { ticket, next_run_at: effect.next_run_at };
-    if !shared.build.is_admitted()
-        || shared.tenant.effects_running.lock().insert(id.clone(), latest).is_some()
+    if !exec.build.is_admitted()
+        || exec.tenant.effects_running.lock().insert(id.clone(), latest).is_some()
     {
         return;
     }
-    let is_known = node.app_of(&work.object).has_effect(&effect.name);
+    let is_known = node.exec.app_of(&work.object).has_effect(&effect.name);
     let name = if is_known { &effect.name } else { "" };
-    let pool = shared
+    let pool = exec
         .tenant
         .effects
         .pool(work.tenant(), name, is_deployed, |name| format!("effect({name})"));
     let (begins, has_begun) = oneshot::channel();
     let attempt = attempt(node.clone(), Arc::clone(&work), effect, begins);
     let (run, node) = (pool.spawn(Witnessed::new(work, attempt)), node.clone());
-    shared.tenant.effects.runtime().spawn(async move {
+    exec.tenant.effects.runtime().spawn(async move {
         let while_running = async {
             has_begun.await.ok()?;
             hold_off_next_run(&node, &id).await
@@ -95,19 +96,19 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
             ended = run.output(EFFECT_TIMEOUT) => ended,
             Some(never) = while_running => match never {},
         };
-        let latest = node.shared().tenant.effects_running.lock().remove(&id);
+        let latest = node.exec.tenant.effects_running.lock().remove(&id);
         if let (Some(latest), Ok(result)) = (latest, ended) {
             node.input(Input::EffectDone(latest.ticket, result));
         }
     });
 }
 
-fn latest_run(node: &Handle, id: &EffectId) -> Option<LatestRun> {
-    node.shared().tenant.effects_running.lock().get(id).cloned()
+fn latest_run(node: &Control, id: &EffectId) -> Option<LatestRun> {
+    node.exec.tenant.effects_running.lock().get(id).cloned()
 }
 
 /// No timeout can end a handler that blocks, and its object may have gone to another node.
-async fn hold_off_next_run(node: &Handle, id: &EffectId) -> Option<Infallible> {
+async fn hold_off_next_run(node: &Control, id: &EffectId) -> Option<Infallible> {
     let notice = RunNews::EXTENSION / 2;
     sleep((latest_run(node, id)?.next_run_at - clock::instant()).saturating_sub(notice)).await;
     loop {
@@ -120,25 +121,25 @@ async fn hold_off_next_run(node: &Handle, id: &EffectId) -> Option<Infallible> {
 }
 
 /// As after a panic, a blocked effect is kept, uses up no attempt, and its callback hears nothing.
-fn require_unblocked(node: &Handle, work: &EffectWork) -> Result<(), Failure> {
-    node.shared().blocks.find(work).map_or(Ok(()), |it| Err(Failure::Panicked(it.to_string())))
+fn require_unblocked(node: &Control, work: &EffectWork) -> Result<(), Failure> {
+    node.exec.blocks.find(work).map_or(Ok(()), |it| Err(Failure::Panicked(it.to_string())))
 }
 
 /// Waits for all that a run needs, and only then asks whether it is still wanted, and of which code.
 async fn clear_to_begin<'a>(
-    node: &'a Handle,
+    node: &'a Control,
     work: &EffectWork,
     key: &str,
 ) -> Result<(AppOf<'a>, Secrets), Failure> {
-    if let Some(release) = node.app_of(&work.object).release() {
+    if let Some(release) = node.exec.app_of(&work.object).release() {
         release.tenant.cpu.until_turn_of_effect().await;
     }
     // As after a panic, the effect is then kept, and uses up no attempt.
-    let secrets = (admin::secrets::of_tenant(node, work.object.tenant()).await)
+    let secrets = (secrets::of_tenant(node, work.object.tenant()).await)
         .map_err(|problem| Failure::Panicked(format!("cannot read the secrets: {problem}")))?;
 
     require_unblocked(node, work)?;
-    let app = node.app_of(&work.object);
+    let app = node.exec.app_of(&work.object);
     app.check_effect(&app.gaps(), &work.name, &work.args)?;
     let may_last_until = clock::instant() + app.effect_timeout(&work.name);
     match latest_run(node, &(work.object.clone(), key.into())) {
@@ -150,7 +151,7 @@ async fn clear_to_begin<'a>(
 }
 
 async fn attempt(
-    node: Handle,
+    node: Control,
     work: Arc<EffectWork>,
     effect: EffectRun,
     begins: oneshot::Sender<()>,

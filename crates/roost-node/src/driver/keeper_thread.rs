@@ -4,24 +4,25 @@ use std::io;
 use std::sync::mpsc::{Sender, channel};
 
 use roost_core::snapshot::KeeperJob;
+use roost_process::side_thread;
+use roost_process::side_thread::exit_on_panic;
 
-use crate::Handle;
-use crate::inbox::Event;
-use crate::process::side_thread::{self, exit_on_panic};
+use crate::front::Front;
+use crate::hub::inbox::Event;
 
 /// The thread ends when this is dropped.
 pub struct KeeperThread(Sender<KeeperJob>);
 
 impl KeeperThread {
     /// A node that does all else on its driver does this there too.
-    pub fn start(node: &Handle) -> io::Result<Option<Self>> {
+    pub fn start(node: &Front) -> io::Result<Option<Self>> {
         let threads = &node.folder().settings.threads;
         if threads.client() + threads.shard() == 0 {
             return Ok(None);
         }
-        node.shared().core.lock().lend_keeper();
+        node.core.lock().lend_keeper();
         let ((sender, jobs), node) = (channel::<KeeperJob>(), node.clone());
-        let run = move |job: KeeperJob| node.shared().inbox.push(Event::Keeper(job.run().into()));
+        let run = move |job: KeeperJob| node.inbox.push(Event::Keeper(job.run().into()));
         side_thread::spawn("copies", || exit_on_panic(|| jobs.into_iter().for_each(run)))?;
         Ok(Some(Self(sender)))
     }

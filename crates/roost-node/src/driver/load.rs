@@ -6,9 +6,9 @@ use roost_core::placement::{Effort, Efforts, Load};
 use roost_core::time::Instant;
 
 use crate::clock;
-use crate::counters::Metrics;
-use crate::hold_ups::HoldUps;
-use crate::shard::ShardThreads;
+use crate::exec::shard::ShardThreads;
+use crate::hub::counters::Metrics;
+use crate::hub::hold_ups::HoldUps;
 
 /// A driver that has run fewer rounds than this is reviewed less often, so that idling stays cheap.
 const FEW_ROUNDS: u32 = 20;

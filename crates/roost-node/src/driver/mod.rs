@@ -14,6 +14,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use keeper_thread::KeeperThread;
+use load::LoadMeter;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output, PeerRead};
@@ -21,19 +23,18 @@ use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 use roost_core::watch::WatchInput;
-
-use crate::client::threads::{Answers, Asker};
-use crate::clock::{self, Alarm, SettingFile};
-use crate::disk::Disks;
-use crate::hold_ups::HoldUps;
-use crate::inbox::Event;
-use crate::link::Links;
-use crate::shard::{ShardThreads, Steps};
-use crate::turns::Seat;
-use crate::{Handle, trace};
-use keeper_thread::KeeperThread;
-use load::LoadMeter;
+use roost_disk::Disks;
 pub use threads::drive;
+
+use crate::clock::{self, Alarm, SettingFile};
+use crate::exec::shard::{ShardThreads, Steps};
+use crate::exec::turns::Seat;
+use crate::front::Front;
+use crate::hub::client_threads::{Answers, Asker};
+use crate::hub::hold_ups::HoldUps;
+use crate::hub::inbox::Event;
+use crate::hub::trace;
+use crate::net::link::Links;
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
 /// fixed time, a flooded node would take requests in and shed them, and run hardly any. With a
@@ -45,7 +46,7 @@ const MAX_TURNS: Duration = Duration::from_millis(20);
 const MAX_TURNS_IN_A_FLOOD: Duration = Duration::from_millis(150);
 
 pub struct Driver {
-    node: Handle,
+    node: Front,
     links: Links,
     shards: Arc<ShardThreads>,
     keeper: Option<KeeperThread>,
@@ -83,17 +84,16 @@ enum Pause {
 }
 
 impl Driver {
-    pub fn new(node: Handle, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
-        let runners =
-            node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
-        if node.shared().client_threads.count() > 0 {
-            node.shared().core.lock().lend_reads();
+    pub fn new(node: Front, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
+        let runners = node.core.lock().take_runners(node.folder().settings.threads.shard());
+        if node.client_threads.count() > 0 {
+            node.core.lock().lend_reads();
         }
         Ok(Self {
             cadence: Cadence::new(runners.len()),
-            shards: ShardThreads::start(&node, runners)?,
+            shards: ShardThreads::start(&node.exec, runners)?,
             keeper: KeeperThread::start(&node)?,
-            links: Links::new(node.clone()),
+            links: Links::new(node.net.clone()),
             node,
             disks: disks.join_event_loop(),
             clock_file,
@@ -121,7 +121,7 @@ impl Driver {
             self.listen(cx);
         } else if mid_round.is_some() || self.gather(cx) {
             let (node, began) = (self.node.clone(), mid_round.unwrap_or_else(clock::instant));
-            let mut core = node.shared().core.lock();
+            let mut core = node.core.lock();
             if mid_round.is_none()
                 && let Some(pause) = self.begin_round(&mut core)
             {
@@ -132,7 +132,7 @@ impl Driver {
             self.end_round(&mut core, began);
             self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
-        let metrics = &self.node.shared().metrics;
+        let metrics = &self.node.metrics;
         let load = self.load.review(clock::instant(), metrics, &self.shards, &mut self.hold_ups);
         self.inputs.extend(load.map(Input::Load));
         self.wait(cx);
@@ -148,7 +148,7 @@ impl Driver {
         let links_due = self.links.transmit();
         let round_due = match self.is_resting() {
             true => self.cadence.rests_until(),
-            false if self.node.shared().inbox.poll_events(cx).is_ready() => Instant::default(),
+            false if self.node.inbox.poll_events(cx).is_ready() => Instant::default(),
             false => self.core_due,
         };
         // Entering the runtime after turns swallows the wake-ups that came during them.
@@ -163,7 +163,7 @@ impl Driver {
         self.take_inputs(cx);
         if !self.inputs.is_empty() {
             let node = self.node.clone();
-            let (mut core, now) = (node.shared().core.lock(), clock::now());
+            let (mut core, now) = (node.core.lock(), clock::now());
             self.handle_inputs(now, &mut core);
             core.start_sync_and_answer(&mut self.outputs);
             self.act_on_outputs(now.instant, &core);
@@ -178,7 +178,7 @@ impl Driver {
 
     /// Returns whether the core has work. Often only a link has.
     fn gather(&mut self, cx: &mut Context<'_>) -> bool {
-        self.node.shared().inbox.take(&mut self.events);
+        self.node.inbox.take(&mut self.events);
         self.take_inputs(cx);
         !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
     }
@@ -234,11 +234,7 @@ impl Driver {
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
             Event::Keeper(report) => core.on_keeper_report(now, *report),
-            Event::Accepted(connection) => self.links.on_connected(*connection),
-            Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
-            Event::Faults => self.links.on_faults(),
-            Event::Errand(peer, errand) => self.links.send_errand(peer, errand),
-            Event::CountLinks(asker) => drop(asker.send(self.links.count_open())),
+            Event::ForLinks => self.links.take_events(),
             Event::Wake | Event::Stop => {}
         }
     }
@@ -257,7 +253,7 @@ impl Driver {
             core.flush_answers(now, &mut self.outputs);
             self.core_due = now.instant;
         } else {
-            self.node.shared().metrics.batches.add(1);
+            self.node.metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
             self.core_due = self.shards.wake_at().into_iter().fold(core.wake_at(), Instant::min);
             self.cadence.on_batch(began, &self.outputs);
@@ -267,7 +263,7 @@ impl Driver {
             thread.submit(job);
         }
         if !stays_open {
-            self.node.shared().watches.pulse.on_driver_round(now.instant);
+            self.node.watches.pulse.on_driver_round(now.instant);
         }
     }
 
@@ -280,8 +276,8 @@ impl Driver {
         }
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
-        self.node.shared().clients.time.follow(&core.context().clock);
-        let watches = &self.node.shared().watches.mailbox;
+        self.node.clients.time.follow(&core.context().clock);
+        let watches = &self.node.exec.watch_mailbox;
         for output in self.outputs.drain(..) {
             trace::on_output(&output);
             match output {
@@ -297,25 +293,25 @@ impl Driver {
                     }
                 }
                 Output::Served(served) => watches.push(WatchInput::Served(served)),
-                Output::Broadcast(batch) => self.node.shared().watches.topics.deliver(*batch),
-                Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
+                Output::Broadcast(batch) => self.node.watches.topics.deliver(*batch),
+                Output::RunEffect(effect) => effects::run_effect(&self.node.control, effect),
             }
         }
-        self.node.shared().local_reads.add_from_peers(&self.node, &mut self.peer_reads);
-        self.answers.deliver(&self.node.shared().client_threads);
-        self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
+        self.node.exec.local_reads.add_from_peers(&self.node.exec, &mut self.peer_reads);
+        self.answers.deliver(&self.node.client_threads);
+        self.node.metrics.fsyncs.set(self.disks.fsyncs());
     }
 }
 
 /// Runs one round of the node's own turns, starting with `first`. `backlog` says since when turns have
 /// been left waiting. Returns false if one took so long that another thread drives the node now.
-fn run_own_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
+fn run_own_turns(node: &Front, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
     let started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
     let slice = waited.clamp(MIN_TURNS, (waited / 2).clamp(MAX_TURNS, MAX_TURNS_IN_A_FLOOD));
     let ended =
-        node.shared().turns.run_slice(node, seat, first, slice, |now, finished, goes_on| {
-            let mut core = node.shared().core.lock();
+        node.exec.turns.run_slice(&node.exec, seat, first, slice, |now, finished, goes_on| {
+            let mut core = node.core.lock();
             finished.into_iter().for_each(|turn| core.finish_turn(now, turn));
             goes_on.then(|| core.next_turn(now)).flatten()
         });

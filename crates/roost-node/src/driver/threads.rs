@@ -14,16 +14,17 @@ use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, run_own_turns};
-use crate::shard::ShardThreads;
-use crate::turns::Seat;
-use crate::{Handle, clock, watch_thread};
+use crate::clock;
+use crate::exec::shard::ShardThreads;
+use crate::exec::turns::Seat;
+use crate::front::{Front, watch};
 
 /// How long a stopping node waits for its disk, which may have hung.
 const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
 
 struct Engine {
     runtime: Runtime,
-    node: Handle,
+    node: Front,
     shards: Arc<ShardThreads>,
     /// Locked only while it is polled.
     driver: Mutex<Option<Driver>>,
@@ -38,10 +39,10 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
         shards: Arc::clone(&driver.shards),
         driver: Mutex::new(Some(driver)),
     });
-    let (turns, driven) = (&node.shared().turns, Arc::clone(&engine));
+    let (turns, driven) = (&node.exec.turns, Arc::clone(&engine));
     turns.start_thread("driver", move |seat| driven.run(seat))?;
-    watch_thread::start(&node)?;
-    turns.watch(&node)?;
+    watch::thread::start(&node.exec, Arc::clone(&node.watches))?;
+    turns.watch(&node.exec)?;
     let (closed, on_closed) = std::sync::mpsc::channel::<()>();
     thread::Builder::new().spawn(move || drop((engine.driver.lock().take(), closed)))?;
     let _ = on_closed.recv_timeout(DISK_CLOSES_WITHIN);
@@ -57,13 +58,13 @@ impl Engine {
                 None => Poll::Ready(Pause::Stop),
             });
             let turn = match self.runtime.block_on(unconstrained(batches)) {
-                Pause::Stop => return self.node.shared().turns.stop(),
+                Pause::Stop => return self.node.exec.turns.stop(),
                 Pause::Turns(first) => Some(first),
                 Pause::Steps(steps) => {
                     if !steps.into_iter().all(|id| self.shards.step_here(id, seat)) {
                         return;
                     }
-                    self.node.shared().core.lock().next_turn(clock::now())
+                    self.node.core.lock().next_turn(clock::now())
                 }
             };
             if turn.is_some_and(|turn| !run_own_turns(&self.node, seat, turn, &mut backlog)) {

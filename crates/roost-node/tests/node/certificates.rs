@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rcgen::{CertificateParams, KeyPair, date_time_ymd};
-use roost_node::config::{Https, Identity, Mode, expiry_of, files};
+use roost_config::{Https, Identity, Mode, expiry_of, files};
 use rustix::process::Signal;
 
 use crate::client::Client;

@@ -6,11 +6,11 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use roost_core::cluster::{ClusterMap, Topology, TopologySite};
-use roost_core::ids::NodeId;
-use roost_node::config::{
+use roost_config::{
     Addresses, Authority, CONFIG_FILE, ClusterConfig, Mode, NodeFolder, Settings, Threads,
 };
+use roost_core::cluster::{ClusterMap, Topology, TopologySite};
+use roost_core::ids::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -80,9 +80,9 @@ impl Cluster {
             let identity = self.authority.issue(&self.config, NodeId(node as u32)).unwrap();
             identity.save(&folder, NodeFolder::IDENTITY).unwrap();
             let preamble = roost_core::shard::founding_preamble();
-            let claim = roost_node::disk::Claim::of(&self.config, NodeId(node as u32));
+            let claim = roost_disk::Claim::of(&self.config, NodeId(node as u32));
             let no_forks = FORKING.lock();
-            roost_node::disk::found(&folder.join("data"), &claim, preamble).unwrap();
+            roost_disk::found(&folder.join("data"), &claim, preamble).unwrap();
             drop(no_forks);
             self.spawn(node);
         }

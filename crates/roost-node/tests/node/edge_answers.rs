@@ -1,6 +1,6 @@
 //! What an edge route or a refusal says of a write or a version is true.
 
-use roost_node::config::Mode;
+use roost_config::Mode;
 use roost_sdk::edge::{self, Edge, Problem, Route};
 use roost_sdk::http::StatusCode;
 use roost_sdk::{App, Class};
@@ -87,7 +87,7 @@ async fn a_refusal_that_a_handler_passes_on_has_its_status_and_version() {
 
 #[tokio::test]
 async fn a_route_is_described_and_sees_its_site_and_its_client_behind_a_trusted_proxy_only() {
-    let mut cluster = Cluster::plan(roost_node::config::Mode::Dev, 0.0);
+    let mut cluster = Cluster::plan(roost_config::Mode::Dev, 0.0);
     cluster.settings[1].trusted_proxies = vec!["127.0.0.0/8".to_owned()].try_into().unwrap();
     let cluster = cluster.launch().await;
     for (node, seen) in [(0, "127.0.0.1 at a"), (1, "192.0.2.7 at b")] {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use roost_node::config::{Https, Identity, Mode};
+use roost_config::{Https, Identity, Mode};
 use rustls::HandshakeKind::{self, Full, Resumed};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;

@@ -1,7 +1,7 @@
 //! Calls over HTTP, sound and otherwise.
 
 use futures_util::future::join_all;
-use roost_node::config::Mode;
+use roost_config::Mode;
 use rustls::{HandshakeKind, NamedGroup};
 use serde_json::json;
 use tokio::net::TcpStream;

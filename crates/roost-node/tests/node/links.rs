@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use roost_config::{Authority, CONFIG_FILE, Mode, NodeFolder};
 use roost_core::ids::NodeId;
-use roost_node::config::{Authority, CONFIG_FILE, Mode, NodeFolder};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -57,7 +57,7 @@ fn node_process() {
     });
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     roost_node::run(
-        roost_node::config::NodeFolder::open(folder).unwrap(),
+        roost_config::NodeFolder::open(folder).unwrap(),
         unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(live::add_to(app::app())))),
     )
     .unwrap();

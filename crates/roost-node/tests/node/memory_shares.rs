@@ -10,7 +10,7 @@ use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use roost_node::config::Mode;
+use roost_config::Mode;
 use roost_sdk::edge::{self, Edge, Route};
 use roost_sdk::{App, Cell, State, class};
 use serde_json::json;

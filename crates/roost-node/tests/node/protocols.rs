@@ -1,6 +1,6 @@
 //! A route sees the same request, and its client the same answer, over HTTP/1.1 and HTTP/2.
 
-use roost_node::config::Mode;
+use roost_config::Mode;
 use roost_sdk::App;
 use roost_sdk::edge::{self, Edge, Route};
 

@@ -1,8 +1,8 @@
 //! A node that is rolled back while an upgrade is being finished.
 
+use roost_config::{ConfigChange, Mode};
 use roost_core::cluster::MapChange;
 use roost_core::codec::WIRE_VERSION;
-use roost_node::config::{ConfigChange, Mode};
 
 use crate::cluster::Cluster;
 use crate::tokens::{Signer, apply, bearing};

@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use roost_node::config::{Mode, Quota};
+use roost_config::{Mode, Quota};
 use tokio_tungstenite::client_async;
 
 use crate::cluster::{Cluster, SITES, eventually};

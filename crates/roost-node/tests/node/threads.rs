@@ -1,7 +1,7 @@
 //! Nodes with several client and shard threads, and with none.
 
 use futures_util::future::join_all;
-use roost_node::config::Mode;
+use roost_config::Mode;
 use serde_json::json;
 
 use crate::client::Client;

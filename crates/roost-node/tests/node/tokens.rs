@@ -5,7 +5,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
-use roost_node::config::{CONFIG_FILE, ConfigChange, Mode, Quota, TokenKey};
+use roost_config::{CONFIG_FILE, ConfigChange, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

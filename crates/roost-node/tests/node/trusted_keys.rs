@@ -1,6 +1,6 @@
 //! An idempotency key that an edge handler passes on in a trusted call is still its sender's own.
 
-use roost_node::config::Mode;
+use roost_config::Mode;
 use roost_sdk::edge::{self, Edge, Route};
 use roost_sdk::serde_json::Value;
 use roost_sdk::{App, Caller, Cell, Class, State, Turn, class};

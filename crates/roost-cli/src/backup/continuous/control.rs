@@ -9,13 +9,11 @@ use roost_backup::{
     Access, Address, Archive, Erasure, ErasureFiles, Key, Moment, NoBackup, Store, StoreLink,
 };
 use roost_client::Method;
+use roost_config::{BackupChange, BackupPlan, ClusterConfig, ConfigChange, OtherStore, files};
 use roost_core::owner::backup::{Filter, StoreSites};
 use roost_node::admin::confinements::{Page, Query};
-use roost_node::admin::secrets::SecretOrder;
-use roost_node::admin::shipping::BackupKeys;
-use roost_node::config::{
-    BackupChange, BackupPlan, ClusterConfig, ConfigChange, OtherStore, files,
-};
+use roost_node::control::secrets::SecretOrder;
+use roost_node::control::shipping::BackupKeys;
 
 use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
 use super::source::{Also, Keys, config_of};

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use roost_backup::{Erasure, Reader};
 use roost_client::Method;
+use roost_config::FileHash;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::backup::Exported;
-use roost_node::admin::ErasureNote;
-use roost_node::config::FileHash;
+use roost_node::control::ErasureNote;
 
 use super::source::Keys;
 use crate::doubts::{Doubt, Doubts};

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail};
 use roost_client::{Method, Target};
 use roost_core::owner::DATA_PREFIX;
 use roost_core::owner::backup::Exported;
-use roost_node::admin::catalog::Name;
+use roost_disk::fields::Fields;
 use roost_node::admin::cuts::Packed;
 use roost_node::admin::data::ObjectData;
-use roost_node::fields::Fields;
+use roost_node::control::catalog::Name;
 
 use super::past::{ObjectArgs, inspect};
 use super::source::When;

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use roost_backup::{Address, Moment, Reader, RunMoment, Unrestorable, Window};
 use roost_client::Method;
+use roost_config::{ClusterConfig, DEFAULT_TENANT};
 use roost_core::ids::ObjectKey;
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::Exported;
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest};
-use roost_node::admin::catalog::Name;
-use roost_node::admin::shipping::Report;
-use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
+use roost_node::control::catalog::Name;
+use roost_node::control::shipping::Report;
 
 use super::source::{Keys, When, check_class_names, config_of, mention_repeats};
 use crate::remote::Remote;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use roost_client::Target;
 use roost_core::ids::ClusterId;
 use roost_node::admin::backup::Record;
-use roost_node::admin::catalog::Name;
+use roost_node::control::catalog::Name;
 
 use super::past::{ObjectArgs, Past, cluster_time};
 use super::source::When;

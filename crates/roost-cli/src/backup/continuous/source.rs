@@ -11,7 +11,7 @@ use roost_backup::{
     Access, Address, Archive, Charter, Key, Moment, NoBackup, NoZone, Reader, Repeated, Store,
     StoreLink, Window,
 };
-use roost_node::config::{ClusterConfig, files};
+use roost_config::{ClusterConfig, files};
 
 use crate::operator::Operator;
 use crate::remote::DEFAULT_DIR;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use roost_backup::{Moment, Repeated, Window};
 use roost_client::Method;
-use roost_node::admin::shipping::Report;
-use roost_node::config::{BackupPlan, OtherStore};
+use roost_config::{BackupPlan, OtherStore};
+use roost_node::control::shipping::Report;
 use serde::Serialize;
 
 use super::past::{REPORT_PATH, SHIPPING_PATIENCE, SHIPPING_POLL, cluster_time};

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use roost_core::owner::backup::{FileId, WorkFilter};
 use roost_node::admin::backup::Record;
-use roost_node::admin::catalog::Name;
+use roost_node::control::catalog::Name;
 
 use crate::backup::contents::{Contents, digest};
 use crate::backup::format::{Header, Partial, Reader};

@@ -15,7 +15,7 @@ use roost_core::owner::Inspection;
 use roost_core::owner::confined::{Claim, NO_PLACE, has_room};
 use roost_core::request::Placement;
 use roost_node::admin::backup::{Imported, PutBackOrder, PutBackRequest, Record};
-use roost_node::admin::catalog::Name;
+use roost_node::control::catalog::Name;
 
 use super::sending::{BATCH_BYTES, PLACE_ANYWHERE, Sending};
 use crate::backup::BATCHES_AT_ONCE;

@@ -6,9 +6,9 @@
 
 use anyhow::{Result, bail, ensure};
 use roost_client::Method;
+use roost_config::{ConfigChange, ImportOutcome, ImportedFile};
 use roost_core::owner::backup::Filter;
-use roost_node::admin::catalog::Name;
-use roost_node::config::{ConfigChange, ImportOutcome, ImportedFile};
+use roost_node::control::catalog::Name;
 
 use crate::objects::{Batch, Catalog};
 use crate::remote::{Gateways, Remote};

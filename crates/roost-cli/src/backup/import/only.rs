@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::io::BufReader;
 
 use anyhow::{Context, Result, ensure};
+use roost_config::DEFAULT_TENANT;
 use roost_core::ids::ClusterId;
-use roost_node::admin::catalog::Name;
-use roost_node::config::DEFAULT_TENANT;
+use roost_node::control::catalog::Name;
 
 use super::Args;
 use crate::backup::format::{Header, Reader};

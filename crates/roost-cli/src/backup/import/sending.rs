@@ -14,7 +14,7 @@ use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::backup::{FileId, PageNumber};
 use roost_node::admin::backup::{Imported, Record};
-use roost_node::admin::catalog::Name;
+use roost_node::control::catalog::Name;
 
 use crate::backup::BATCHES_AT_ONCE;
 use crate::backup::contents::Contents;

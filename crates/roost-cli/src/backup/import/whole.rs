@@ -7,13 +7,13 @@ use std::io::{BufReader, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use roost_config::{ClusterConfig, ImportOutcome, ImportedFile};
 use roost_core::ids::{ClusterId, Version};
 use roost_core::owner::backup::{
     FileId, Order, WorkFilter, floor_for_restore, is_from_the_future, wait_for_restore,
 };
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
-use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
 
 use super::filling::Filling;
 use super::forecast::Forecast;
@@ -25,8 +25,7 @@ use crate::backup::format::{Header, Reader};
 use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
-use crate::output::date;
-use crate::output::{cannot_use_temp_dir, printable};
+use crate::output::{cannot_use_temp_dir, date, printable};
 use crate::remote::Remote;
 
 const NOTHING_IMPORTED: &str = "nothing was imported";

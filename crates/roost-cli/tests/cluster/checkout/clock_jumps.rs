@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roost_node::config::FAULTS_FILE;
+use roost_config::FAULTS_FILE;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

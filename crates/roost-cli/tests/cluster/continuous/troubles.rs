@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use roost_node::config::{CONFIG_FILE, ClusterConfig};
+use roost_config::{CONFIG_FILE, ClusterConfig};
 use serde_json::json;
 
 use super::{moment, until_backed_up};

@@ -5,8 +5,8 @@ use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 
 use roost_backup::{Access, Address, Archive, Key, Reader, Scrubber, Stamp, Store, Upkeep};
+use roost_config::files::read_secret;
 use roost_core::ids::ShardId;
-use roost_node::config::files::read_secret;
 
 use super::troubles::log_files;
 use super::{moment, until_backed_up};

@@ -103,10 +103,10 @@ pub async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> 
 }
 
 /// Vouches for data that a release before 0.2.0 has left, which has no label.
-pub fn adopt_old_data(data: &Path, node: roost_core::ids::NodeId) -> roost_node::disk::Claim {
+pub fn adopt_old_data(data: &Path, node: roost_core::ids::NodeId) -> roost_disk::Claim {
     std::fs::write(data.join("adopt"), "").unwrap();
-    let owner = roost_node::disk::Owner { cluster: "old".into(), node, name: node.to_string() };
-    roost_node::disk::Claim { owner, format: roost_core::codec::DISK_FORMAT }
+    let owner = roost_disk::Owner { cluster: "old".into(), node, name: node.to_string() };
+    roost_disk::Claim { owner, format: roost_core::codec::DISK_FORMAT }
 }
 
 pub fn copy_folder(from: &Path, to: &Path) {

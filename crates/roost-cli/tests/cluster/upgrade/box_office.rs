@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use roost_client::Client;
-use roost_node::config::CONFIG_FILE;
+use roost_config::CONFIG_FILE;
 use roost_sdk::{App, Class, Effect, List, Outcome, State, Turn, class, data};
 use rustix::process::Signal;
 use serde_json::{Value, json};

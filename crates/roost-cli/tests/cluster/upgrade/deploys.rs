@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use futures_util::future::join_all;
-use roost_node::config::{CONFIG_FILE, FAULTS_FILE};
+use roost_config::{CONFIG_FILE, FAULTS_FILE};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

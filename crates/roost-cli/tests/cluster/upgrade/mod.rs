@@ -18,7 +18,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use roost_node::config::NodeFolder;
+use roost_config::NodeFolder;
 use roost_sdk::App;
 use rustix::process::Signal;
 use serde_json::json;
@@ -100,7 +100,7 @@ fn tenant_node() {
     let folder = NodeFolder::open(Path::new(&std::env::var("FOLDER").unwrap())).unwrap();
     if let Err(error) = roost_node::run(folder, app) {
         eprintln!("error: {error:#}");
-        std::process::exit(if error.is::<roost_node::Barred>() { 78 } else { 1 });
+        std::process::exit(if error.is::<roost_process::startup::Barred>() { 78 } else { 1 });
     }
 }
 

@@ -6,9 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use roost_node::config::{
-    Authority, CONFIG_FILE, ClusterConfig, ConfigChange, FAULTS_FILE, NodeFolder,
-};
+use roost_config::{Authority, CONFIG_FILE, ClusterConfig, ConfigChange, FAULTS_FILE, NodeFolder};
 use roost_sdk::App;
 use rustix::process::Signal;
 use serde_json::{Value, json};

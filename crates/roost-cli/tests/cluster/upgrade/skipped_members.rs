@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roost_node::config::{CONFIG_FILE, ClusterConfig};
+use roost_config::{CONFIG_FILE, ClusterConfig};
 use rustix::process::Signal;
 use serde_json::Value;
 

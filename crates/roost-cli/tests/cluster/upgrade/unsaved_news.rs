@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roost_node::config::CONFIG_FILE;
+use roost_config::CONFIG_FILE;
 use serde_json::json;
 
 use super::shop::second::Ticket;

@@ -3,7 +3,7 @@
 use http::HeaderValue;
 use http::header::CONTENT_SECURITY_POLICY;
 
-use crate::client::{Response, response};
+use crate::reply::{Response, response};
 
 /// The page holds an admin token, so it runs no script but its own, and in no other page's frame.
 const POLICY: &str =

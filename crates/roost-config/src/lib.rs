@@ -1,0 +1,45 @@
+//! What a node is told rather than what it stores: its settings, its identity and its
+//! configuration.
+//!
+//! All of it lies in the node's folder, outside `data_dir`, so a node whose data is lost still
+//! knows who it is. The folder names nothing outside itself, and can be copied to any machine.
+
+mod apps;
+mod authority;
+mod backup;
+mod class_names;
+mod cluster;
+pub mod files;
+mod folder;
+mod format;
+mod imports;
+mod layout;
+mod old_shapes;
+mod past_spans;
+mod proposals;
+mod proxies;
+mod removed_tenants;
+mod settings;
+mod share;
+mod threads;
+mod tickets;
+mod tls;
+mod token_key;
+
+pub use apps::{AppChange, Bundle, Deploy, FileHash, TenantApp, Trial};
+pub use authority::{Authority, Identity, expiry_of};
+pub use backup::{BackupChange, BackupPlan, BackupRun, OtherStore};
+pub use class_names::{Claim, ClassNames};
+pub use cluster::{
+    Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,
+    Quota, SYSTEM_TENANT, TokenKey,
+};
+pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
+pub use imports::{ImportOutcome, ImportedFile};
+pub use layout::{HostKey, Layout};
+pub use past_spans::{PastSpans, ReleaseSpans, RunningSpans};
+pub use settings::{Https, SETTINGS_FILE, Settings};
+pub use share::Share;
+pub use threads::{MAX_CLIENT_THREADS, Threads};
+pub use tls::Tls;
+pub use token_key::{check_new_key, public_key};

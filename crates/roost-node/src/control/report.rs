@@ -1,0 +1,123 @@
+//! What a node says of itself and of its cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roost_config::{ClusterConfig, ConfigVersion, expiry_of};
+use roost_core::shard::Status;
+use roost_disk::Usage;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::control::Control;
+use crate::exec::blocks::BlockList;
+use crate::exec::releases::AppTrouble;
+use crate::net::connection::WireVersions;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub release: String,
+    /// `None` from a release before wire version 4.
+    pub wire: Option<WireVersions>,
+    /// Of the app, as `--version` gives it.
+    #[serde(default)]
+    pub build: String,
+    /// What other builds of the app can run, and this one cannot.
+    #[serde(default)]
+    pub build_lacks: Vec<String>,
+    /// By tenant.
+    #[serde(default)]
+    pub app_troubles: BTreeMap<String, AppTrouble>,
+    /// By tenant: what a release that it runs lacks of its others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub app_lacks: BTreeMap<String, BTreeSet<String>>,
+    /// `None` from a release that knows nothing of blocks.
+    pub blocks: Option<BlockList>,
+    /// What `/healthz` says.
+    pub healthy: bool,
+    /// Every shard that is anchored on it can commit.
+    pub serving: bool,
+    /// It has handed over, and enough of its shards' other members answer that it can stop.
+    pub drained: bool,
+    /// It leads nothing, and no request passes through it.
+    #[serde(default)]
+    pub has_handed_over: bool,
+    /// How many effects wait, if they are so many that it refuses new work.
+    #[serde(default)]
+    pub effect_backlog: Option<usize>,
+    /// In seconds since the Unix epoch.
+    pub certificate_expiry: Option<i64>,
+    #[serde(rename = "edition")]
+    pub config_version: ConfigVersion,
+    /// How far most wall clocks are ahead of the node's time, if that awaits an operator.
+    #[serde(default)]
+    pub clock_dispute_ms: Option<i64>,
+    /// It serves nothing until that dispute ends.
+    #[serde(default)]
+    pub is_in_doubt_of_time: bool,
+    pub status: Status,
+    /// `None` if the disk does not answer.
+    pub disk: Option<Usage>,
+    /// The kernel's, so it is the same for all nodes on one machine. `None` from release 0.2.0.
+    pub boot_id: Option<String>,
+}
+
+impl NodeReport {
+    pub(crate) fn of(node: &Control) -> Self {
+        let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
+        let (config, build) = (node.folder().config(), &node.exec.build);
+        let (config_version, build_lacks) =
+            (config.config_version(), build.gaps(&config).missing());
+        let releases = &node.exec.releases;
+        let (app_troubles, app_lacks) = (releases.troubles(), releases.lacks());
+        node.with_node(|core| {
+            let has_handed_over =
+                core.shards().leads_nothing() && core.router().may_stop(crate::clock::instant());
+            let drained = has_handed_over && core.can_be_spared();
+            let (shards, cx) = (core.shards(), core.context());
+            let status = shards.status(cx);
+            let effects = core.owners().effects(crate::clock::instant());
+            Self {
+                release: env!("CARGO_PKG_VERSION").to_owned(),
+                wire: Some(WireVersions::of_this_build(&config.map)),
+                build: build.name.clone(),
+                build_lacks,
+                app_troubles,
+                app_lacks,
+                blocks: Some(node.exec.blocks.list()),
+                healthy: shards.healthy(cx) && build.is_admitted(),
+                serving: shards.anchored_serve(cx),
+                drained,
+                has_handed_over,
+                effect_backlog: effects.is_overloaded.then_some(effects.waiting),
+                certificate_expiry,
+                config_version,
+                clock_dispute_ms: cx.clock.dispute_ms(),
+                is_in_doubt_of_time: cx.clock.is_in_doubt(),
+                status,
+                disk: None,
+                boot_id: None,
+            }
+        })
+    }
+
+    /// Also asks the kernel and the disk, which may take a moment.
+    pub(crate) async fn with_disk(node: &Control) -> Self {
+        let disk = node.disk_usage().await;
+        Self { disk, boot_id: crate::clock::boot_id().ok(), ..Self::of(node) }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.healthy && self.serving
+    }
+}
+
+/// The body of `/v1/cluster`: what a client needs to choose its gateways.
+pub(crate) fn describe(config: &ClusterConfig) -> Value {
+    let map = &config.map;
+    let entry = |node| {
+        let (info, url) = (map.node(node), &config.addresses_of(node).url);
+        json!({"name": info.name, "site": map.site(info.site).name, "url": url})
+    };
+    let nodes: Vec<_> = config.nodes().filter(|&node| map.is_in_service(node)).map(entry).collect();
+    json!({"test_bed": config.mode.is_open(), "nodes": nodes, "topology": map.topology()})
+}

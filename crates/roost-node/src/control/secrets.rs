@@ -1,0 +1,133 @@
+//! Each tenant's secrets. They are one of Roost's own objects, so no export or listing has them.
+//!
+//! A node keeps them in memory, and reads them again when the configuration says that they have changed.
+//! It runs no handler with ones that it knows to be old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_config::SYSTEM_TENANT;
+use roost_core::ids::ObjectKey;
+use roost_core::request::Operation;
+use roost_sdk::runtime::Call;
+use roost_sdk::{Class, Refusal, Secrets, State, Table, class};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::control::Control;
+use crate::exec::tenant::KnownSecrets;
+use crate::reply::Problem;
+
+const MAX_SECRETS: usize = 128;
+const MAX_NAME_BYTES: usize = 64;
+pub const MAX_VALUE_BYTES: usize = 16 << 10;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Its field and its methods' arguments are stored and sent by name, so they keep their names.
+#[derive(State)]
+pub(crate) struct Vault {
+    values: Table<String, String>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub(crate) enum VaultRefusal {
+    #[error("a tenant has at most {MAX_SECRETS} secrets")]
+    TooMany,
+}
+
+/// One tenant's secrets.
+#[class(name = "roost_secrets")]
+impl Vault {
+    #[roost(internal)]
+    pub fn set(&mut self, name: String, value: Option<String>) -> Result<(), VaultRefusal> {
+        match value {
+            Some(value) => self.values.insert(&name, &value),
+            None => self.values.remove(&name),
+        }
+        if self.values.iter().count() > MAX_SECRETS { Err(VaultRefusal::TooMany) } else { Ok(()) }
+    }
+
+    #[roost(internal)]
+    pub fn all(&self) -> BTreeMap<String, String> {
+        self.values.iter().collect()
+    }
+}
+
+/// Nodes see it once the command has recorded that the secrets have changed.
+#[derive(Serialize, Deserialize)]
+pub struct SecretOrder {
+    pub name: String,
+    /// `None` removes it.
+    pub value: Option<String>,
+}
+
+pub(crate) async fn set(node: &Control, tenant: &str, order: SecretOrder) -> Result<(), Problem> {
+    let SecretOrder { name, value } = order;
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+    if !is_plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+        let detail = format!("a secret's name has 1 to {MAX_NAME_BYTES} letters, digits or `_`");
+        return Err(Problem::new(422, "bad_name", detail));
+    }
+    if value.as_ref().is_some_and(|it| it.len() > MAX_VALUE_BYTES) {
+        let detail = format!("a secret has at most {MAX_VALUE_BYTES} bytes");
+        return Err(Problem::new(413, "too_large", detail));
+    }
+    call(node, tenant, Operation::Write, "set", json!({"name": name, "value": value})).await
+}
+
+/// No call gives the values.
+pub(crate) async fn names(node: &Control, tenant: &str) -> Result<Vec<String>, Problem> {
+    Ok(read(node, tenant).await?.into_keys().collect())
+}
+
+/// It waits for the cluster only just after a start or a change.
+pub(crate) async fn of_tenant(node: &Control, tenant: &str) -> Result<Secrets, Problem> {
+    let changes = KnownSecrets::changes_in(&node.folder().glance(), tenant);
+    let Some(changes) = changes else { return Ok(Secrets::default()) };
+    let known = &node.exec.tenant.secrets;
+    if let Some(secrets) = known.get(tenant, changes) {
+        return Ok(secrets);
+    }
+    let secrets = Secrets::from(read(node, tenant).await?);
+    known.keep(tenant, changes, &secrets);
+    Ok(secrets)
+}
+
+/// Reads them before a handler needs them, since their object may be out of reach by then.
+pub(crate) async fn keep_ready(node: Control) {
+    let mut configs = node.folder().configs();
+    loop {
+        let config = configs.borrow_and_update().clone();
+        for tenant in config.apps.keys() {
+            while of_tenant(&node, tenant).await.is_err() {
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        }
+        if configs.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+pub(crate) async fn read(
+    node: &Control,
+    tenant: &str,
+) -> Result<BTreeMap<String, String>, Problem> {
+    call(node, tenant, Operation::Read, "all", json!({})).await
+}
+
+async fn call<R: DeserializeOwned>(
+    node: &Control,
+    tenant: &str,
+    operation: fn(Call) -> Operation,
+    method: &str,
+    args: Value,
+) -> Result<R, Problem> {
+    super::call_own_object(node, key(tenant)?, operation, method, args).await
+}
+
+pub(crate) fn key(tenant: &str) -> Result<ObjectKey, Problem> {
+    let object = ObjectKey::new(SYSTEM_TENANT, Vault::NAME, tenant);
+    object.map_err(|why| Problem::new(422, "bad_name", why))
+}

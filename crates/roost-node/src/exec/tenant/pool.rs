@@ -1,0 +1,396 @@
+//! The threads that poll one handler's futures: one, and one more for each that is blocked.
+//!
+//! Tokio's own workers would not do. One that blocks keeps the task that it has just woken, and can
+//! leave every socket and timer unwatched.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use roost_process::side_thread;
+use tokio::runtime;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::own_task::OwnTask;
+use super::spawned::Home;
+
+pub(super) const MAX_THREADS: usize = 16;
+/// A thread that has been in one poll for this long is blocked.
+const BLOCKED_AFTER: Duration = Duration::from_millis(20);
+/// After this long it is reported.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// Spare threads stay for this long after a blocked poll, since the next may block too.
+const SPARES_STAY: Duration = Duration::from_secs(1);
+
+pub struct Pool {
+    name: String,
+    runtime: runtime::Handle,
+    thread_name: String,
+    state: Mutex<State>,
+    has_work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    ready: VecDeque<Arc<Task>>,
+    threads: usize,
+    /// When each poll that is under way began.
+    polls: Vec<Instant>,
+    spares_stay_until: Option<Instant>,
+    is_watched: bool,
+}
+
+struct Task {
+    pool: Arc<Pool>,
+    state: Mutex<TaskState>,
+}
+
+#[derive(Default)]
+struct TaskState {
+    /// `None` during a poll, and once it has ended.
+    future: Option<BoxFuture<'static, ()>>,
+    has_begun: bool,
+    /// It is among the ready, or joins them when its poll ends.
+    is_woken: bool,
+    is_cancelled: bool,
+}
+
+/// A future in its pool. Dropping this cancels it, as soon as it is not being polled.
+pub struct Run<T> {
+    task: Arc<Task>,
+    output: oneshot::Receiver<T>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unfinished {
+    /// None of its code has run, and none will.
+    NeverBegan,
+    Panicked,
+}
+
+impl Pool {
+    pub fn new(name: &str, Home { runtime, thread_name }: Home) -> Arc<Self> {
+        let (state, has_work) = Default::default();
+        Arc::new(Self { name: name.into(), runtime, thread_name, state, has_work })
+    }
+
+    pub fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Run<T> {
+        let (sender, output) = oneshot::channel();
+        let future: BoxFuture<'static, ()> = Box::pin(async move {
+            let _ = sender.send(future.await);
+        });
+        let runtime = self.runtime.clone();
+        // Made at its first poll, so a run that waits for a thread costs little.
+        let future: BoxFuture<'static, ()> =
+            Box::pin(async { OwnTask::new(runtime, future).await });
+        let state = Mutex::new(TaskState { future: Some(future), ..TaskState::default() });
+        let task = Arc::new(Task { pool: Arc::clone(self), state });
+        task.wake_by_ref();
+        Run { task, output }
+    }
+
+    /// About how many runs it has, since each refers to it.
+    pub fn runs(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self)
+    }
+
+    pub fn stuck_threads(&self) -> usize {
+        self.state.lock().polls_as_old_as(STUCK_AFTER)
+    }
+
+    fn push(self: &Arc<Self>, task: Arc<Task>) {
+        let mut state = self.state.lock();
+        state.ready.push_back(task);
+        if state.threads == 0 {
+            self.add_thread(&mut state);
+        }
+        let was_watched = std::mem::replace(&mut state.is_watched, true);
+        drop(state);
+        self.has_work.notify_one();
+        if !was_watched {
+            self.runtime.spawn(Arc::clone(self).watch());
+        }
+    }
+
+    /// Doubles the threads whenever tasks wait and all are blocked. Ends once none waits.
+    async fn watch(self: Arc<Self>) {
+        loop {
+            sleep(BLOCKED_AFTER).await;
+            let mut state = self.state.lock();
+            if state.free_threads() == 0 {
+                // No thread would take these out.
+                state.ready.retain(|task| !task.state.lock().is_cancelled);
+                let room = MAX_THREADS - state.threads;
+                let more = state.threads.max(1).min(state.ready.len()).min(room);
+                (0..more).for_each(|_| self.add_thread(&mut state));
+            }
+            state.is_watched = !state.ready.is_empty();
+            if !state.is_watched {
+                return;
+            }
+        }
+    }
+
+    fn add_thread(self: &Arc<Self>, state: &mut State) {
+        let pool = Arc::clone(self);
+        match side_thread::spawn(&self.thread_name, move || pool.work()) {
+            Ok(()) => state.threads += 1,
+            Err(why) => tracing::debug!(handler = self.name, %why, "cannot start a thread"),
+        }
+    }
+
+    fn work(&self) {
+        let _inside = self.runtime.enter();
+        let mut state = self.state.lock();
+        loop {
+            if let Some(task) = state.ready.pop_front() {
+                let began = Instant::now();
+                state.polls.push(began);
+                MutexGuard::unlocked(&mut state, || task.poll());
+                state.end_poll(began);
+            } else if state.threads == 1 {
+                self.has_work.wait(&mut state);
+            } else {
+                self.has_work.wait_for(&mut state, SPARES_STAY);
+            }
+            let are_spares_kept = state.spares_stay_until.is_some_and(|at| Instant::now() < at);
+            if !are_spares_kept && state.free_threads() > 1 {
+                state.threads -= 1;
+                // It may have been woken for a task.
+                self.has_work.notify_one();
+                return;
+            }
+        }
+    }
+}
+
+impl State {
+    fn polls_as_old_as(&self, age: Duration) -> usize {
+        self.polls.iter().filter(|began| began.elapsed() >= age).count()
+    }
+
+    fn free_threads(&self) -> usize {
+        self.threads - self.polls_as_old_as(BLOCKED_AFTER)
+    }
+
+    fn end_poll(&mut self, began: Instant) {
+        let position = self.polls.iter().position(|&it| it == began);
+        self.polls.swap_remove(position.expect("it was added as it began"));
+        if began.elapsed() >= BLOCKED_AFTER {
+            self.spares_stay_until = Some(Instant::now() + SPARES_STAY);
+        }
+    }
+}
+
+// No future is dropped, and no pool is locked, while a task is locked: a drop can wake tasks.
+impl Task {
+    fn poll(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        let Some(mut future) = state.future.take() else { return };
+        (state.has_begun, state.is_woken) = (true, false);
+        drop(state);
+        let waker = Waker::from(Arc::clone(&self));
+        if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+            self.put_back(future);
+        }
+    }
+
+    fn put_back(self: &Arc<Self>, future: BoxFuture<'static, ()>) {
+        let mut state = self.state.lock();
+        if state.is_cancelled {
+            drop(state);
+            return drop(future);
+        }
+        state.future = Some(future);
+        if state.is_woken {
+            drop(state);
+            self.pool.push(Arc::clone(self));
+        }
+    }
+
+    /// Says whether it did.
+    fn cancel_if(&self, applies: impl FnOnce(&TaskState) -> bool) -> bool {
+        let mut state = self.state.lock();
+        if !applies(&state) {
+            return false;
+        }
+        state.is_cancelled = true;
+        let future = state.future.take();
+        drop(state);
+        drop(future);
+        true
+    }
+}
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        let joins = !std::mem::replace(&mut state.is_woken, true) && state.future.is_some();
+        drop(state);
+        if joins {
+            Arc::clone(&self.pool).push(self);
+        }
+    }
+}
+
+impl<T> Run<T> {
+    /// Waits for its output, however long that takes, if it begins within `patience`.
+    pub async fn output(mut self, patience: Duration) -> Result<T, Unfinished> {
+        let output = match timeout(patience, &mut self.output).await {
+            Ok(output) => output,
+            Err(_) if self.task.cancel_if(|it| !it.has_begun) => {
+                return Err(Unfinished::NeverBegan);
+            }
+            Err(_) => (&mut self.output).await,
+        };
+        output.map_err(|_| Unfinished::Panicked)
+    }
+}
+
+impl<T> Drop for Run<T> {
+    fn drop(&mut self) {
+        self.task.cancel_if(|_| true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use futures_util::future::join_all;
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    fn pool() -> Arc<Pool> {
+        Pool::new("test", Home::shared(runtime::Handle::current()))
+    }
+
+    async fn until(pool: &Pool, holds: impl Fn(&State) -> bool) {
+        let polling = async {
+            while !holds(&pool.state.lock()) {
+                sleep(BLOCKED_AFTER).await;
+            }
+        };
+        timeout(LONG, polling).await.expect("it comes to hold");
+    }
+
+    /// Takes `threads` threads until the barrier has been passed.
+    async fn block(pool: &Arc<Pool>, threads: usize) -> (Arc<Barrier>, Vec<Run<bool>>) {
+        let barrier = Arc::new(Barrier::new(threads + 1));
+        let barriers = std::iter::repeat_n(Arc::clone(&barrier), threads);
+        let runs =
+            Vec::from_iter(barriers.map(|it| pool.spawn(async move { it.wait().is_leader() })));
+        until(pool, |state| state.polls.len() == threads).await;
+        (barrier, runs)
+    }
+
+    #[tokio::test]
+    async fn runs_that_block_hold_up_no_other_and_their_threads_leave_afterwards() {
+        let pool = pool();
+        let (barrier, blocked) = block(&pool, MAX_THREADS - 1).await;
+        let others = (0..1000).map(|nth| {
+            let awaits = async move {
+                yield_now().await;
+                sleep(Duration::from_millis(nth % 5)).await;
+                nth
+            };
+            pool.spawn(awaits).output(LONG)
+        });
+        assert!(join_all(others).await.into_iter().eq((0..1000).map(Ok)));
+
+        barrier.wait();
+        assert!(
+            join_all(blocked.into_iter().map(|it| it.output(LONG))).await.iter().all(Result::is_ok)
+        );
+        until(&pool, |state| state.threads == 1).await;
+    }
+
+    #[tokio::test]
+    async fn a_run_that_gets_no_thread_in_time_never_begins_and_is_forgotten() {
+        let pool = pool();
+        let (barrier, _blocked) = block(&pool, MAX_THREADS).await;
+        let (began, mut has_begun) = oneshot::channel();
+        let late = pool.spawn(async move { began.send(()) }).output(5 * BLOCKED_AFTER).await;
+        assert_eq!(late, Err(Unfinished::NeverBegan));
+        assert_eq!(has_begun.try_recv(), Err(oneshot::error::TryRecvError::Closed));
+        until(&pool, |state| state.ready.is_empty()).await;
+        barrier.wait();
+    }
+
+    #[tokio::test]
+    async fn a_run_that_has_begun_has_all_the_time_that_it_takes() {
+        let pool = pool();
+        let (barrier, mut blocked) = block(&pool, 1).await;
+        let release = async {
+            sleep(BLOCKED_AFTER).await;
+            barrier.wait();
+        };
+        assert!(tokio::join!(blocked.remove(0).output(Duration::ZERO), release).0.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_panic_costs_no_thread() {
+        let pool = pool();
+        let panicked = pool.spawn(async { panic!("on purpose") }).output(LONG).await;
+        assert_eq!(panicked, Err::<(), _>(Unfinished::Panicked));
+        assert_eq!(pool.spawn(async { 1 }).output(LONG).await, Ok(1));
+    }
+
+    #[tokio::test]
+    async fn a_timeout_ends_a_run_whose_awaits_are_always_ready() {
+        let spins = async {
+            let (_, mut closed) = tokio::sync::mpsc::channel::<()>(1);
+            while closed.recv().await.is_none() {}
+        };
+        let run = pool().spawn(async { timeout(BLOCKED_AFTER, spins).await.is_err() });
+        assert_eq!(timeout(LONG, run.output(LONG)).await, Ok(Ok(true)));
+    }
+
+    #[tokio::test]
+    async fn a_run_is_one_task_throughout_and_what_it_spawns_outlives_it() {
+        let (pool, (go, may_go)) = (pool(), oneshot::channel());
+        let run = pool.spawn(async {
+            let id = tokio::task::id();
+            yield_now().await;
+            sleep(Duration::from_millis(1)).await;
+            assert_eq!(tokio::task::id(), id);
+            (id, tokio::spawn(may_go))
+        });
+        let (id, spawned) = run.output(LONG).await.unwrap();
+        assert_ne!(pool.spawn(async { tokio::task::id() }).output(LONG).await.unwrap(), id);
+        go.send(7).unwrap();
+        assert_eq!(spawned.await.unwrap(), Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_run_that_is_cancelled_can_spawn_as_it_is_dropped() {
+        struct TidiesUp(Option<oneshot::Sender<()>>);
+        impl Drop for TidiesUp {
+            fn drop(&mut self) {
+                let tidied = self.0.take().unwrap();
+                tokio::spawn(async { tidied.send(()) });
+            }
+        }
+        let (pool, (tidied, is_tidied)) = (pool(), oneshot::channel());
+        let (began, has_begun) = oneshot::channel();
+        let run = pool.spawn(async {
+            let _tidies_up = TidiesUp(Some(tidied));
+            began.send(()).unwrap();
+            std::future::pending::<()>().await;
+        });
+        has_begun.await.unwrap();
+        until(&pool, |state| state.polls.is_empty()).await;
+        drop(run);
+        assert_eq!(timeout(LONG, is_tidied).await, Ok(Ok(())));
+    }
+}

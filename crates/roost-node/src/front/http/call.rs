@@ -1,0 +1,279 @@
+//! A call of an object, whichever way it came: by HTTP, by WebSocket or from an edge handler.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use roost_core::ids::{ObjectKey, SiteId, Version};
+use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Request};
+use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
+use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
+
+use super::intake::PORTION_BYTES;
+use super::repeats;
+use crate::clock;
+use crate::exec::blocks::{MethodCall, Work};
+use crate::front::Front;
+use crate::front::client::admission::RetryAfter;
+use crate::front::client::call_log::CallName;
+pub use crate::front::client::call_log::Ended;
+use crate::front::client::{Clients, Place};
+use crate::hub::client_threads::this_thread;
+use crate::hub::counters::Kind;
+use crate::reply::Problem;
+
+/// An object whose class exists.
+pub fn object_key(node: &Front, tenant: &str, class: &str, id: &str) -> Result<ObjectKey, Problem> {
+    let config = node.folder().glance();
+    let is_compiled = node.exec.app().class(class).is_some();
+    let exists = match config.is_compiled_in(tenant, class) {
+        true => is_compiled,
+        false => {
+            let release = node.exec.releases.of_object(tenant, class, id);
+            release.is_some_and(|it| it.class(class).is_some())
+        }
+    };
+    if !exists {
+        let app = config.apps.get(tenant);
+        if app.is_some_and(|it| it.closed_by_claims().any(|it| it == class)) {
+            let detail =
+                format!("a deploy is asking for the name `{class}`, and may yet be refused");
+            return Err(Problem::new(503, "unavailable", detail));
+        }
+        if is_compiled && app.is_some_and(|it| it.names.is_closed && !it.owns(class)) {
+            let detail = format!(
+                "the class `{class}` is compiled in, and such classes are closed to this tenant: \
+                 `roost tenant set {tenant} --compiled-in yes` opens them"
+            );
+            return Err(Problem::new(403, "forbidden", detail));
+        }
+        let missing = Problem::new(404, "no_such_class", format!("there is no class {class:.64?}"));
+        return Err(unless_another_build_has(node, (tenant, class), None, missing));
+    }
+    ObjectKey::new(tenant, class, id).map_err(|why| Problem::new(400, "bad_id", why))
+}
+
+/// Whether the method is read-only, if clients can call it at all.
+pub fn is_read_only(node: &Front, object: &ObjectKey, method: &str) -> Result<bool, Problem> {
+    let (app, class) = (node.exec.app_of(object), object.class());
+    let found = app.class(class).and_then(|class| class.method(method));
+    let found = found.filter(|method| method.access != Access::Internal);
+    found.map(|method| method.read_only).ok_or_else(|| {
+        let detail = format!("{class} has no method {method:.64?}");
+        let missing = Problem::new(404, "no_such_method", detail);
+        unless_another_build_has(node, (object.tenant(), class), Some(method), missing)
+    })
+}
+
+/// Clients do not retry a 404, so a class or method that another build has gets a retryable error.
+fn unless_another_build_has(
+    node: &Front,
+    (tenant, class): (&str, &str),
+    method: Option<&str>,
+    missing: Problem,
+) -> Problem {
+    if !node.exec.build.is_admitted() {
+        return build_pending();
+    }
+    let config = node.folder().config();
+    let recorded = config.shapes.class(class).filter(|_| config.is_compiled_in(tenant, class));
+    let is_recorded =
+        recorded.is_some_and(|it| method.is_none_or(|of| it.methods.contains_key(of)));
+    if is_recorded || node.exec.lacks_deploy(tenant) { old_build(&missing.detail) } else { missing }
+}
+
+/// `lack` says what is wrong with the request, as far as this node's build knows.
+pub fn old_build(lack: &str) -> Problem {
+    let detail = format!("in this node's build {lack}, but another build has it");
+    Problem::new(503, "old_build", detail)
+}
+
+pub fn build_pending() -> Problem {
+    Problem::new(503, "build_pending", "the cluster has not yet admitted this node's build")
+}
+
+/// Refuses at the gateway what the owner would refuse. Copies and watches rely on it, since they
+/// give one answer to many callers.
+pub fn authorize(
+    node: &Front,
+    object: &ObjectKey,
+    call: &Call,
+    caller: &Caller,
+) -> Result<(), Problem> {
+    if !matches!(caller, Caller::User(_)) {
+        return Ok(());
+    }
+    let (app, class) = (node.exec.app_of(object), object.class());
+    let is_newer = || {
+        node.exec.lacks_deploy(object.tenant()) || app.gaps().may_be_for_newer_build(class, call)
+    };
+    app.authorize(class, object.id(), call, caller).map_err(|failure| match failure {
+        Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
+        Failure::Forbidden(_)
+            if node.exec.lacks_deploy(object.tenant())
+                && node.exec.app().class(class).is_none() =>
+        {
+            old_build("the user lacks the right")
+        }
+        failure => failure.into(),
+    })
+}
+
+/// Makes the checks that depend on the app's code, and says whether the call goes as a read.
+pub fn admit(
+    node: &Front,
+    object: &ObjectKey,
+    call: &Call,
+    caller: &Caller,
+    is_keyed: bool,
+) -> Result<bool, Problem> {
+    let read_only = is_read_only(node, object, &call.method);
+    match read_only.and_then(|it| authorize(node, object, call, caller).map(|()| it)) {
+        Err(problem) if is_keyed && repeats::may_recall_past(node, &problem, caller) => Ok(true),
+        checked => checked,
+    }
+}
+
+pub fn require_unblocked(node: &Front, work: &impl Work) -> Result<(), Problem> {
+    node.exec.blocks.find(work).map_or(Ok(()), |_| Err(request::Problem::Blocked.into()))
+}
+
+/// Refuses a blocked call at its gateway. One with a key is left to the owner, which may have its
+/// first answer, unless the owner may be of a release that would run it.
+fn refuse_if_blocked(node: &Front, request: &Request) -> Result<(), Problem> {
+    let Some(call) = request.operation.call() else { return Ok(()) };
+    match require_unblocked(node, &MethodCall(&request.object, call, &request.caller)) {
+        Err(_) if request.key.is_some() && node.map().wire_6_in_force() => Ok(()),
+        Err(problem) if request.key.is_some() => Err(problem.for_keyed_write()),
+        checked => checked,
+    }
+}
+
+pub fn idempotency_key(
+    text: Option<String>,
+    sequence: Option<u64>,
+) -> Result<Option<IdempotencyKey>, Problem> {
+    match text.map(|text| IdempotencyKey { text, sequence: sequence.unwrap_or(0) }) {
+        Some(key)
+            if !key.trimmed_name().is_empty() && key.name().len() <= IDEMPOTENCY_KEY_BYTES =>
+        {
+            Ok(Some(key))
+        }
+        Some(_) => {
+            let detail = format!("a key has 1 to {IDEMPOTENCY_KEY_BYTES} bytes");
+            Err(Problem::new(400, "bad_key", detail))
+        }
+        None if sequence.is_some() => Err(Problem::new(400, "bad_key", "a sequence needs a key")),
+        None => Ok(None),
+    }
+}
+
+/// `snapshot` is the least version, if a copy may answer. A write ignores it.
+pub fn operation(call: Call, read_only: bool, snapshot: Option<Version>) -> Operation {
+    match (read_only, snapshot) {
+        (false, _) => Operation::Write(call),
+        (true, None) => Operation::Read(call),
+        (true, Some(min_version)) => Operation::SnapshotRead { call, min_version },
+    }
+}
+
+/// Whether the value of `Roost-Read` asks for a snapshot.
+pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
+    match read {
+        None => Ok(false),
+        Some(read) if read.eq_ignore_ascii_case("linearizable") => Ok(false),
+        Some(read) if read.eq_ignore_ascii_case("snapshot") => Ok(true),
+        Some(_) => Err(Problem::new(400, "bad_read", "a read is `snapshot` or `linearizable`")),
+    }
+}
+
+/// A fresh id whose object is born in this site.
+pub fn mint_id(node: &Front) -> String {
+    let map = node.map();
+    format!("{:032x}@{}", roost_process::random::random(), map.site_of(node.me()).name)
+}
+
+/// Sends the request, unless the node is too busy. `from` is its client's connection.
+pub fn send(
+    node: &Front,
+    from: Option<&Place>,
+    mut request: Request,
+) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    if from.is_some() && request.has_shared_key() {
+        // Its token bears the name of trusted calls.
+        let asker = request.caller.clone();
+        request.scope_key_to(Some(&asker));
+    }
+    let is_keyed_read = request.key.is_some() && !request.operation.writes();
+    Ok(match request.operation.call().filter(|_| is_keyed_read).cloned() {
+        Some(call) => {
+            repeats::send(node.clone(), from.cloned(), request, call).boxed().left_future()
+        }
+        None => send_as_it_is(node, from, request)?.right_future(),
+    })
+}
+
+/// The future keeps little of an untraced request, since a node holds one for each call in flight.
+pub(super) fn send_as_it_is(
+    node: &Front,
+    from: Option<&Place>,
+    request: Request,
+) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    let kind = match request.operation {
+        Operation::Read(_) => Some(Kind::Read),
+        Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),
+        Operation::Write(_) | Operation::Delete => Some(Kind::Write),
+        _ => None,
+    };
+    refuse_if_blocked(node, &request)?;
+    let started = clock::instant();
+    let Clients { calls, admission, .. } = &node.clients;
+    let beside_it = |sample| node.client_threads.spawn_on(this_thread().unwrap_or(0), sample);
+    // A large call is late through its own upload, and reading it was most of its cost, so it is
+    // not shed.
+    let is_late =
+        from.is_some_and(Place::is_late) && request.operation.payload_bytes() <= PORTION_BYTES;
+    let admitted = admission.here().admit(started, is_late, beside_it);
+    let share = admitted.and_then(|()| calls.take().ok_or(RetryAfter(1)));
+    let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
+    let (node, name) = (node.clone(), CallName::of(&request));
+    Ok(node.exec.call(request).map(move |response| {
+        drop(held);
+        let took = clock::instant() - started;
+        kind.inspect(|&kind| node.metrics.count_call(kind, took));
+        let (owner, timing) = (response.owner, response.timing);
+        if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
+            node.metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
+        }
+        let ended = Ended { result: result_of(&node, response), owner, timing, took };
+        // An operator's order, such as a move, is slow by nature and reports for itself.
+        kind.inspect(|_| node.clients.log.on_ended(&name, &ended));
+        ended
+    }))
+}
+
+fn result_of(node: &Front, response: request::Response) -> Result<(Bytes, Version), Problem> {
+    let is_shed = matches!(response.answer, Err((request::Problem::Overloaded, _)));
+    let result = Problem::check(response);
+    if !is_shed {
+        return result;
+    }
+    let RetryAfter(seconds) = node.clients.admission.here().on_shed(clock::instant());
+    result.map_err(|problem| problem.with_retry_after(seconds))
+}
+
+fn round_trip(node: &Front, to: SiteId) -> Duration {
+    let map = &node.folder().glance().map;
+    if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
+}
+
+fn busy(node: &Front, request: &Request, RetryAfter(seconds): RetryAfter) -> Problem {
+    node.metrics.calls_refused.add(1);
+    // The same key may have been sent before.
+    let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
+    let problem = Problem::new(429, "gateway_busy", "this node has more calls than it can take")
+        .with_outcome(outcome)
+        .with_retry_after(seconds);
+    node.clients.log.on_refused(request, &problem);
+    problem
+}

@@ -1,0 +1,44 @@
+//! `/healthz`: 200 while the node's build is admitted, the node is confirmed and caught up in all its
+//! shards, and they can commit.
+//!
+//! `/readyz`: 200 while a load balancer should send the node clients.
+
+use roost_core::shard::Unhealthy;
+
+use super::call;
+use crate::front::Front;
+use crate::reply::Problem;
+
+pub fn check(node: &Front) -> Result<(), Problem> {
+    if !node.exec.build.is_admitted() {
+        return Err(call::build_pending());
+    }
+    let core = node.core.lock();
+    core.shards().check_health(core.context()).map_err(as_problem)
+}
+
+pub fn check_ready(node: &Front) -> Result<(), Problem> {
+    if *node.clients.stopping.borrow() || node.control.is_drained() {
+        return Err(Problem::new(503, "draining", "this node is drained or stopping"));
+    }
+    if !node.exec.build.is_admitted() {
+        return Err(call::build_pending());
+    }
+    if !node.net.is_informed() {
+        return Err(Problem::new(503, "not_confirmed", "this node cannot judge tokens yet"));
+    }
+    let core = node.core.lock();
+    core.shards().check_contact(core.context()).map_err(as_problem)
+}
+
+fn as_problem(why: Unhealthy) -> Problem {
+    let code =
+        if matches!(why, Unhealthy::ShardStopped) { "shard_stopped" } else { "not_confirmed" };
+    Problem::new(503, code, why)
+}
+
+/// Probes and scrapes are not calls. If they were counted, a load balancer that watches a node catch
+/// up would raise the alert for requests that fail.
+pub fn is_probe(path: &str) -> bool {
+    matches!(path, "/healthz" | "/readyz" | "/metrics")
+}

@@ -1,0 +1,44 @@
+//! `GET /v1/objects/CLASS`: a page of the class's ids, for servers.
+
+use http::Method;
+use percent_encoding::percent_decode_str;
+
+use super::objects::CALLS;
+use super::routes::Exchange;
+use super::{access, call};
+use crate::control::ids;
+use crate::control::ids::IdQuery;
+use crate::reply::{Problem, Response, json};
+
+const DEFAULT_LIMIT: usize = 1000;
+
+pub fn is_asked_for(path: &str) -> bool {
+    !path[CALLS.len()..].contains('/')
+}
+
+pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let grant = exchange.admit()?;
+    let (node, uri, tenant) = (&exchange.node, &exchange.head.uri, &grant.identity.tenant);
+    let class = percent_decode_str(&uri.path()[CALLS.len()..]).decode_utf8_lossy();
+    call::object_key(node, tenant, &class, "any")?;
+    exchange.require(Method::GET)?;
+    access::require_server(&grant.identity)?;
+    let (tenant, class) = (tenant.to_string(), class.into_owned());
+    let mut query =
+        IdQuery { tenant, class, prefix: String::new(), after: None, limit: DEFAULT_LIMIT };
+    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()) {
+        match &*name {
+            "prefix" => query.prefix = value.into(),
+            "after" => query.after = (!value.is_empty()).then(|| value.into()),
+            "limit" => query.limit = value.parse().unwrap_or(0),
+            "access_token" => {}
+            _ => {
+                let detail =
+                    format!("a listing takes `prefix`, `after` and `limit`, not {name:.64?}");
+                return Err(Problem::new(422, "bad_arguments", detail));
+            }
+        }
+    }
+    let _busy = exchange.place.busy();
+    Ok(json(&ids::page(&node.control, query).await?))
+}

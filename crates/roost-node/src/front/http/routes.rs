@@ -1,0 +1,345 @@
+//! Which request goes where, and what token it needs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Method, Request, StatusCode, Version};
+use http_body_util::{Either, Full};
+use hyper::body::Body;
+use roost_sdk::edge::EarlierSends;
+use serde_json::json as object;
+
+use super::upload::{MAX_BODY_BYTES, Upload};
+use super::{
+    access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
+    stamps,
+};
+use crate::front::client::token::{Grant, Identity};
+use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
+use crate::front::{Front, metrics};
+use crate::hub::budget::attach;
+use crate::net::faults::Faults;
+use crate::net::{LinkEvent, link};
+use crate::reply::{Methods, Problem, Response, json, parse, response};
+use crate::{admin, reply};
+
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
+/// The largest is a batch of an import, which ends with the record that fills it.
+const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
+
+/// One request, and what is needed to answer it.
+pub struct Exchange {
+    pub node: Front,
+    pub place: Place,
+    pub head: Parts,
+    upload: Upload,
+    /// Once its token has been checked.
+    grant: Option<Grant>,
+    /// For an answer that cannot be refused, since the request may have changed something.
+    pub may_overdraw: bool,
+    /// Apart from `head`, which a handler may take.
+    earlier_sends: EarlierSends,
+    /// Once a handler has taken the head of a request with no token.
+    visitor: Option<Box<Visitor>>,
+}
+
+impl Exchange {
+    pub async fn body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
+        if !self.upload.is_over() {
+            roost_sdk::edge::require_unencoded(&self.head.headers)?;
+        }
+        self.raw_body(max_bytes).await
+    }
+
+    /// As it was sent, even if that is compressed.
+    pub async fn raw_body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
+        self.place.renew();
+        let account = self.account();
+        let body = self.upload.read(max_bytes, &account).await?;
+        // A client can make its body take as long as it likes the key to last.
+        let config = self.node.folder().glance();
+        self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
+        Ok(body)
+    }
+
+    /// That of the anonymous, until a token has been checked.
+    pub fn account(&self) -> Account {
+        let identity = self.grant.as_ref().map(|it| &it.identity);
+        let account = self.node.clients.memory.account(identity);
+        if identity.is_some() { account } else { account.of_visitor(self.visitor()) }
+    }
+
+    pub fn visitor(&self) -> Visitor {
+        let (proxies, peer) = (&self.node.folder().settings.trusted_proxies, self.place.address());
+        let client = proxies.client_behind(peer, &self.head.headers);
+        self.visitor.as_deref().cloned().unwrap_or_else(|| Visitor {
+            origin: self.place.origin(client),
+            place: self.place.clone(),
+            shares_connection: client != peer && self.head.version == Version::HTTP_2,
+        })
+    }
+
+    /// Counts a large answer against the caller while it waits to be read.
+    fn hold(&self, response: Response) -> Result<Response, Problem> {
+        if response.body().size_hint().lower() <= SMALL_BODY_BYTES as u64 {
+            return Ok(response);
+        }
+        let (head, body) = response.into_parts();
+        let body = match body {
+            Either::Left(whole) => Either::Left(Full::new(match whole.into_inner() {
+                Some(own) if own.is_unique() => {
+                    self.account().hold_answer(own, self.may_overdraw)?
+                }
+                // Such as a file in the binary, which costs no more for this caller.
+                shared => shared.unwrap_or_default(),
+            })),
+            stream => stream,
+        };
+        Ok(Response::from_parts(head, body))
+    }
+
+    /// Takes the whole request, for a handler that knows nothing of connections.
+    pub fn take_request(&mut self, body: Bytes) -> Request<Bytes> {
+        self.visitor = self.grant.is_none().then(|| self.visitor().into());
+        let head = std::mem::replace(&mut self.head, Request::new(()).into_parts().0);
+        Request::from_parts(head, body)
+    }
+
+    /// `None` if the request needs a token and has none.
+    pub fn identify(&mut self) -> Result<Option<Grant>, Problem> {
+        self.grant = access::identify(&self.node, &self.head)?;
+        Ok(self.grant.clone())
+    }
+
+    fn require_token(&mut self) -> Result<Grant, Problem> {
+        let grant = self.identify()?;
+        grant.ok_or_else(|| Problem::new(401, "unauthenticated", "this request needs a token"))
+    }
+
+    /// Checks the token, and counts the request against its limits.
+    pub fn admit(&mut self) -> Result<Grant, Problem> {
+        let grant = self.require_token()?;
+        access::charge(&self.node, &grant.identity)?;
+        Ok(grant)
+    }
+
+    pub fn require(&self, method: Method) -> Result<(), Problem> {
+        let mut methods = Methods::new(&self.head.method);
+        if methods.take(method) { Ok(()) } else { Err(methods.refusal()) }
+    }
+
+    fn refuse(&self, problem: Problem) -> Response {
+        let Parts { method, uri, headers, .. } = &self.head;
+        // Only a watch's refusal may be a 200, which any other caller would take for success.
+        let is_watch = method == Method::GET && uri.path().starts_with(objects::CALLS);
+        if problem.retryable && is_watch && events::are_wanted_by_a_browser(headers) {
+            return events::come_back_later(&problem);
+        }
+        let is_in_doubt = self.earlier_sends.may_have_written(problem.retryable);
+        if is_in_doubt { problem.for_keyed_write() } else { problem }.into()
+    }
+}
+
+/// Not an `async fn`, which would keep room for the request twice.
+pub fn respond(
+    node: Front,
+    place: Place,
+    mut head: Parts,
+    upload: Upload,
+) -> impl Future<Output = Response> {
+    let restored =
+        query_headers::restore(&mut head).and_then(|()| sent_path::check(&head)).map_err(Box::new);
+    let is_probe = health::is_probe(head.uri.path());
+    let is_api = head.uri.path().starts_with("/v1/");
+    let is_head = head.method == Method::HEAD;
+    let may_overdraw = !head.method.is_safe();
+    let earlier_sends = match is_api {
+        true => EarlierSends::of_call(&head.method, &head.headers),
+        false => EarlierSends::of_route(&head.method, &head.headers),
+    };
+    let mut exchange = Exchange {
+        node,
+        place,
+        head,
+        upload,
+        grant: None,
+        may_overdraw,
+        earlier_sends,
+        visitor: None,
+    };
+    async move {
+        let (origin, mut response) = match cors::check(&exchange.node, &exchange.head) {
+            Ok(origin) => {
+                let routed = match restored {
+                    Ok(()) => route(&mut exchange).await,
+                    Err(problem) => Err(*problem),
+                };
+                let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
+                (origin, exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it)))
+            }
+            Err(refusal) => (None, exchange.refuse(refusal)),
+        };
+        if !is_probe {
+            exchange.node.metrics.count_response(response.status().as_u16());
+        }
+        if is_api {
+            stamps::tell_time(&exchange.node, &mut response);
+        }
+        reply::forbid_caching_by_default(&mut response);
+        if let Some(origin) = origin {
+            cors::allow(origin, &mut response);
+        }
+        match response.status() {
+            // These have no content, and an HTTP/2 client takes any for an error.
+            StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED => {
+                response.map(|_| Either::Left(Full::default()))
+            }
+            _ if is_head => reply::without_body(response),
+            _ => response,
+        }
+    }
+}
+
+async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
+    if !exchange.node.net.is_informed() {
+        Box::pin(access::until_informed(&exchange.node, &exchange.head)).await?;
+    }
+    // hyper checks an HTTP/1.1 head only while it is incomplete.
+    let fields =
+        exchange.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    if fields.sum::<usize>() > MAX_HEAD_BYTES {
+        Err(head_too_large())
+    } else if let Some(answer) = cors::preflight(&exchange.head) {
+        Ok(answer)
+    } else if exchange.head.uri.path().starts_with(objects::CALLS) {
+        if listing::is_asked_for(exchange.head.uri.path()) {
+            return Box::pin(listing::serve(exchange)).await;
+        }
+        objects::call(exchange).await
+    } else {
+        // Boxed, so that the calls above do not carry the size of every rarer request.
+        Box::pin(route_others(exchange)).await
+    }
+}
+
+pub fn head_too_large() -> Problem {
+    Problem::new(431, "too_large", format!("headers have at most {MAX_HEAD_BYTES} bytes"))
+}
+
+async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let (node, uri) = (&exchange.node.clone(), exchange.head.uri.clone());
+    // A request without a body is whole, so the node owes it an answer.
+    let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
+    match uri.path() {
+        "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
+        "/readyz" => answer_balancer(exchange).await,
+        "/metrics" => Ok(scrape(exchange).await),
+        "/v1/socket" => socket::open(exchange),
+        "/v1/time" => {
+            exchange.require(Method::GET)?;
+            stamps::check(node, &exchange.head.headers)
+        }
+        "/v1/ids" => {
+            exchange.admit().and_then(|_| exchange.require(Method::POST))?;
+            Ok(json(&object!({ "id": call::mint_id(node) })))
+        }
+        "/v1/openapi.json" => {
+            let grant = exchange.admit()?;
+            exchange.require(Method::GET)?;
+            let (tenant, config) = (&grant.identity.tenant, node.folder().config());
+            let deployed = node.exec.releases.live(tenant);
+            let is_open = |class: &str| config.is_compiled_in(tenant, class);
+            let has_routes = config.may_use_compiled_in(tenant);
+            Ok(json(&node.exec.app().openapi_with(
+                &is_open,
+                has_routes,
+                deployed.as_ref().map(|it| &*it.app),
+            )))
+        }
+        "/v1/cluster" => {
+            exchange.admit()?;
+            administer(exchange, 0).await
+        }
+        // The page holds no data, and a joining node shows a token of another kind.
+        "/v1/admin/join" => {
+            access::charge_join(node)?;
+            administer(exchange, MAX_BODY_BYTES).await
+        }
+        path if path == "/console" || path.starts_with("/console/") => {
+            administer(exchange, 0).await
+        }
+        path if path.starts_with(objects::PLACEMENTS) => objects::place(exchange).await,
+        path if path.starts_with(objects::INSPECTIONS) => objects::inspect(exchange).await,
+        path if path.starts_with("/v1/admin/") => {
+            let identity = exchange.require_token()?.identity;
+            if identity.is_deployer {
+                return serve_deployer(exchange, &identity).await;
+            }
+            access::require_admin(&identity)?;
+            match path {
+                "/v1/admin/faults" => set_faults(exchange).await,
+                _ => administer(exchange, MAX_ADMIN_BODY_BYTES).await,
+            }
+        }
+        path if path.starts_with("/v1/") => Err(Problem::not_found()),
+        _ => edge::serve(exchange).await,
+    }
+}
+
+/// An app with a `/readyz` of its own is asked once the node itself is ready.
+async fn answer_balancer(exchange: &mut Exchange) -> Result<Response, Problem> {
+    health::check_ready(&exchange.node)?;
+    match exchange.node.exec.app().route_name(&exchange.head.method, "/readyz") {
+        Some(name) if name.ends_with(" /readyz") => edge::serve(exchange).await,
+        _ => Ok(response("text/plain", "ok\n")),
+    }
+}
+
+/// A scrape has no token, so its room is its connection's. Otherwise anyone could blind the operator.
+async fn scrape(exchange: &mut Exchange) -> Response {
+    let text = Bytes::from(metrics::render(&exchange.node).await);
+    let text = match exchange.place.room_for_scrape() {
+        // Bytes with an owner are not unique, so `hold` leaves them uncounted.
+        Some(room) => attach(text, room),
+        None => text,
+    };
+    response("text/plain; version=0.0.4", text)
+}
+
+async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
+    let body = exchange.body(max_bytes).await?;
+    let _busy = exchange.place.busy();
+    admin::serve(exchange.node.control.clone(), exchange.take_request(body)).await
+}
+
+async fn serve_deployer(
+    exchange: &mut Exchange,
+    deployer: &Arc<Identity>,
+) -> Result<Response, Problem> {
+    let node = exchange.node.clone();
+    access::charge(&node, deployer)?;
+    let body = exchange.body(MAX_ADMIN_BODY_BYTES).await?;
+    let _busy = exchange.place.busy();
+    admin::apps::serve_deployer(&node.control, &deployer.tenant, &exchange.take_request(body)).await
+}
+
+/// The driver takes up the change before it next sends anything.
+async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let node = exchange.node.clone();
+    if !node.is_open() {
+        return Err(Problem::not_found());
+    }
+    exchange.require(Method::PUT)?;
+    let change: Faults = parse(&exchange.body(MAX_BODY_BYTES).await?)?;
+    change.check(&node.map()).map_err(|why| Problem::new(422, "bad_faults", why))?;
+    let in_force = {
+        let mut in_force = node.net.faults.lock();
+        in_force.change(change);
+        json(&in_force.faults)
+    };
+    node.net.tell_links(LinkEvent::Faults);
+    let saved = tokio::task::spawn_blocking(move || link::save_faults(&node.net)).await;
+    saved.expect("saving does not panic").map_err(|why| Problem::new(500, "not_saved", why))?;
+    Ok(in_force)
+}

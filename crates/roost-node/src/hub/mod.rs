@@ -1,0 +1,108 @@
+//! What every room may know of its node: its folder, and the ways to the core.
+//!
+//! Each other room's handle dereferences to the [`Hub`].
+
+pub mod budget;
+pub mod client_threads;
+pub mod counters;
+pub mod file_work;
+pub mod hold_ups;
+pub mod inbox;
+mod room;
+pub mod trace;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_config::NodeFolder;
+use roost_core::Node;
+use roost_core::cluster::ClusterMap;
+use roost_core::ids::NodeId;
+use roost_core::io::Input;
+use roost_core::request::{Request, Response};
+use roost_core::snapshot::PublishedViews;
+use roost_core::time::Timestamp;
+use roost_disk::Usage;
+
+use self::client_threads::{Asker, ClientThreads, this_thread};
+use self::counters::Metrics;
+use self::inbox::{Event, Inbox};
+pub use self::room::Room;
+
+pub type Hub = Room<HubState>;
+
+/// Its locks are held briefly, but for the core's, which no client's call takes.
+pub struct HubState {
+    folder: NodeFolder,
+    is_open: bool,
+    pub core: Mutex<Node>,
+    pub views: Arc<PublishedViews>,
+    pub inbox: Arc<Inbox>,
+    pub client_threads: Arc<ClientThreads>,
+    pub metrics: Metrics,
+    pub started: Timestamp,
+}
+
+impl Hub {
+    pub fn open(folder: NodeFolder, core: Node, inbox: Arc<Inbox>, threads: ClientThreads) -> Self {
+        Self::new(HubState {
+            is_open: folder.config().mode.is_open(),
+            folder,
+            views: Arc::clone(core.snapshots().views()),
+            core: Mutex::new(core),
+            inbox,
+            client_threads: Arc::new(threads),
+            metrics: Metrics::default(),
+            started: crate::clock::wall(),
+        })
+    }
+
+    pub fn folder(&self) -> &NodeFolder {
+        &self.folder
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.folder.me
+    }
+
+    /// Whether links are emulated, faults may be injected, and calls need no token.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        Arc::clone(&self.folder.glance().map)
+    }
+
+    /// Calls an object with this node as the gateway. No token or limit is checked. The request is
+    /// on its way whether or not its response is awaited.
+    pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
+        let (asker, response) = Asker::on_this_thread();
+        self.hand_to_core(request, asker);
+        response
+    }
+
+    pub fn hand_to_core(&self, request: Request, asker: Asker) {
+        match this_thread() {
+            Some(_) => self.inbox.push_request(request, asker),
+            None => self.inbox.push(Event::Request(request, asker)),
+        }
+    }
+
+    /// Hands the core an input in its next batch.
+    pub fn input(&self, input: Input) {
+        self.inbox.push(Event::Input(input));
+    }
+
+    /// Reads or changes the core. Be quick: the node waits.
+    pub fn with_node<T>(&self, work: impl FnOnce(&mut Node) -> T) -> T {
+        let result = work(&mut self.core.lock());
+        self.inbox.push(Event::Wake);
+        result
+    }
+
+    /// `None` if the disk does not answer.
+    pub async fn disk_usage(&self) -> Option<Usage> {
+        self.metrics.disk.read(&self.folder.settings.data_dir).await
+    }
+}
