@@ -8,7 +8,7 @@ use roost_core::cluster::ClusterMap;
 use serde::{Deserialize, Serialize};
 
 /// Format 1 had no shapes.
-pub const NEWEST: u16 = 5;
+pub const NEWEST: u16 = 6;
 /// The releases up to this format look at its number only in a node's folder.
 const LAST_UNCHECKED: u16 = 4;
 const ADVICE: &str = "the cluster has been upgraded, so use its release of the `roost` command";
@@ -34,6 +34,7 @@ impl ConfigFormat {
         let number = match map.wire_version {
             ..=5 => 3,
             6 => 4,
+            7 => 5,
             _ => NEWEST,
         };
         Self { number, is_in_folder: false }

@@ -23,7 +23,7 @@ use super::contents::Contents;
 use crate::operator::hex;
 use crate::status::Outage;
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const FIRST_PARTIAL_FORMAT: u32 = 4;
 /// Releases before 0.2.0 wrote a record as large as a link carries, in base64.
 const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
@@ -80,6 +80,7 @@ impl Header {
             roost_export: match config.map.wire_version {
                 ..=5 => 3,
                 6 => 4,
+                7 => 5,
                 _ => FORMAT,
             },
             cluster: config.id.clone(),

@@ -116,10 +116,16 @@ impl ClusterMap {
         self.wire_version >= 6
     }
 
-    /// Whether every node has this release, for good. Until then, nodes send and store only what
+    /// Whether every node has 0.4.0 or later, for good. Until then, nodes send and store only what
     /// 0.3.0 reads.
     pub fn wire_7_in_force(&self) -> bool {
         self.wire_version >= 7
+    }
+
+    /// Whether every node has this release, for good. Until then, nodes send and store only what
+    /// 0.4.0 reads and applies in the same way.
+    pub fn wire_8_in_force(&self) -> bool {
+        self.wire_version >= 8
     }
 
     pub fn site(&self, site: SiteId) -> &SiteInfo {
