@@ -143,7 +143,7 @@ impl Checkout {
             pay_within,
             payment: None,
             lost: Vec::new(),
-            restored_from: turn.is_upgraded_to_0_3().then(|| file_of(turn)),
+            restored_from: Some(file_of(turn)),
             label: None,
         };
         self.order.set(&order.clone().without_card());
@@ -151,7 +151,7 @@ impl Checkout {
         if let Some(file) = turn.restored_from() {
             self.restored_from.set(&Some(file));
         }
-        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_4() {
+        if order.may_have_paid_before(turn) {
             ChargeSearch::of(order).begin(turn);
         } else {
             let position = Queue::CALL.position(&order.buyer);
@@ -309,7 +309,7 @@ impl Checkout {
             return;
         }
         let lost = outcome.unwrap_or_default();
-        if lost.is_empty() || !turn.is_upgraded_to_0_3() {
+        if lost.is_empty() {
             return self.end_unpaid(turn, Order { lost, ..order }, reason);
         }
         // A hall that was put back has also forgotten sales of this cluster, whose tickets stand.
@@ -370,7 +370,7 @@ impl Checkout {
         }
         self.enter(&order, Phase::Sold);
         if let Order { cart: Some(cart), sale, seats, reference, .. } = order {
-            let order = turn.is_upgraded_to_0_3().then_some(reference);
+            let order = Some(reference);
             turn.send(&cart, Cart::CALL.purchased(Delivery { sale, seats, order }));
         }
     }
@@ -402,7 +402,7 @@ impl Checkout {
         if self.is_past(&order, Step::Reserving) {
             return;
         }
-        if !has_searched && order.may_have_paid_before(turn) && turn.is_upgraded_to_0_3() {
+        if !has_searched && order.may_have_paid_before(turn) {
             audit_order(
                 turn,
                 &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),

@@ -22,8 +22,8 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
         app = app.with_route(Route::get(path).public(), file);
     }
     let opening = Route::post("/shop/sales/{sale}").body::<Opening>().returns::<Counts>();
-    app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |edge: Edge| {
-        let (seat_price_cents, has_view) = (SEAT_PRICE_CENTS, edge.is_upgraded_to_0_4());
+    app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |_| {
+        let (seat_price_cents, has_view) = (SEAT_PRICE_CENTS, true);
         ready(Ok(edge::json(&Terms { takes_cards, seat_price_cents, has_view })))
     })
     .with_route(opening.doc("Puts a hall on sale. It may be repeated."), open_sale)
@@ -33,7 +33,7 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
 struct Terms {
     takes_cards: bool,
     seat_price_cents: u64,
-    /// Whether every node has the hall's `view`, which those of release 0.3 lack.
+    /// Always true. The page of release 0.4 asks for each seat alone without it.
     has_view: bool,
 }
 

@@ -201,12 +201,6 @@ pub trait Rows: Send + Sync {
         vec![0]
     }
 
-    /// Until `roost finish-upgrade`, a turn must store nothing that Roost 0.3 would misread.
-    #[doc(hidden)]
-    fn may_be_read_by_0_3(&self) -> bool {
-        false
-    }
-
     /// See `Turn::is_restored_since_0_4`.
     fn is_restored_since_0_4(&self) -> bool {
         false

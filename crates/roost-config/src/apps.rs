@@ -217,11 +217,10 @@ impl ClusterConfig {
     }
 
     pub(super) fn change_app(&mut self, tenant: &str, change: &AppChange) -> Result<()> {
-        ensure!(self.map.wire_6_in_force(), "deploys must wait for `roost finish-upgrade`");
         self.require_tenant(tenant)?;
         let mut app = self.apps.get(tenant).cloned().unwrap_or_default();
         app.apply(change)?;
-        let may_have_0_3 = !self.map.wire_7_in_force();
+        let may_have_0_3 = self.is_recorded_as_by_0_3();
         for class in app.shapes.class_names() {
             app.names.take(class, may_have_0_3 && self.shapes.class(class).is_some())?;
         }
@@ -260,10 +259,7 @@ impl ClusterConfig {
             let (tenant, _) = self.apps.iter().find(|(_, it)| it.shapes.class(name).is_some())?;
             Some(format!("the tenant `{tenant}` has deployed a class `{name}`: use another name"))
         };
-        // A node of 0.3.0 takes a retired class for a new one, and could not apply such a build.
-        let find =
-            if self.map.wire_7_in_force() { ShapeRecord::stored_class } else { ShapeRecord::class };
-        let new = build.manifest.classes.keys().filter(|it| find(&self.shapes, it).is_none());
+        let new = build.manifest.classes.keys().filter(|it| self.shapes.stored_class(it).is_none());
         new.filter_map(taken).collect()
     }
 }

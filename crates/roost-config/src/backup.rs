@@ -137,12 +137,7 @@ impl ClusterConfig {
     }
 
     pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {
-        ensure!(self.map.wire_6_in_force(), "a continuous backup needs `roost finish-upgrade`");
         if let BackupChange::StartAfter { run, .. } = change {
-            ensure!(
-                self.map.wire_7_in_force(),
-                "the store has a later run than the cluster remembers. Run `roost finish-upgrade`, or name another store"
-            );
             ensure!(*run < u32::MAX / 2, "no store has a run of that number");
         }
         if let BackupChange::Revise(new) = change {
@@ -161,7 +156,7 @@ impl ClusterConfig {
     /// A cluster whose folders are put back makes other changes under the counts that it has lost. It also
     /// begins a new run, which keeps the two histories' charters apart.
     pub fn charter_number(&self) -> u64 {
-        let run = if self.map.wire_7_in_force() { self.backup().number } else { 0 };
+        let run = if self.is_recorded_as_by_0_3() { 0 } else { self.backup().number };
         u64::from(run) * CHARTERS_PER_RUN + self.change_count() as u64
     }
 

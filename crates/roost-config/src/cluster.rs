@@ -13,7 +13,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState, Waiver};
-use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
 use roost_core::time::Timestamp;
@@ -246,8 +245,13 @@ impl ClusterConfig {
 
     /// For a stopped node of a cluster that is too old to agree on this as a change.
     pub fn skip_to_oldest_wire_version(&mut self) {
-        let map = Arc::make_mut(&mut self.map);
-        map.wire_version = map.wire_version.max(OLDEST_WIRE_VERSION);
+        Arc::make_mut(&mut self.map).skip_to_oldest_wire_version();
+        self.format = ConfigFormat::of(&self.map);
+    }
+
+    /// Whether the next change has the effect that it has on 0.3.0, which other folders may have applied.
+    pub(super) fn is_recorded_as_by_0_3(&self) -> bool {
+        self.map.recorded_wire_version() < 7
     }
 
     /// What a tenant's deployer may see: nothing of keys, or of other tenants.
@@ -438,19 +442,11 @@ impl ClusterConfig {
             ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
             ConfigChange::SetTenant { name, quota, compiled_in } => {
-                ensure!(
-                    self.map.wire_6_in_force() || (*compiled_in, quota.cpu_percent) == (None, None),
-                    "limits on a tenant's classes and CPU time must wait for `roost finish-upgrade`"
-                );
                 self.set_tenant(name, quota)?;
                 compiled_in.inspect(|&is_open| self.open_compiled_in(name, is_open));
             }
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
             ConfigChange::VoidTokens { tenant, before } => {
-                ensure!(
-                    self.map.wire_7_in_force(),
-                    "to add a removed tenant again, run `roost finish-upgrade` first"
-                );
                 let known = self.tokens_void_before.entry(tenant.clone()).or_default();
                 *known = (*before).max(*known);
             }
@@ -470,7 +466,7 @@ impl ClusterConfig {
                     self.shapes.retire(name),
                     "no build has had a class, field, member, method or effect named {name:?}"
                 );
-                if self.map.wire_7_in_force() {
+                if !self.is_recorded_as_by_0_3() {
                     self.shapes.let_work_drop(name);
                 }
             }
@@ -579,18 +575,18 @@ mod tests {
         let mut sent = serde_json::to_value(&config).unwrap();
         assert_eq!(as_0_3_reads(&sent), None);
         assert_eq!(ClusterConfig::deserialize(&sent).unwrap(), config);
-        sent["format"] = "6: any advice".into();
+        sent["format"] = "7: any advice".into();
         let refusal = ClusterConfig::deserialize(&sent).unwrap_err().to_string();
         assert!(refusal.contains("has been upgraded"), "{refusal}");
 
         let file = tempfile::NamedTempFile::new().unwrap();
         config.save(file.path()).unwrap();
         let stored = serde_json::from_slice(&std::fs::read(file.path()).unwrap()).unwrap();
-        assert_eq!(as_0_3_reads(&stored), Some(5));
+        assert_eq!(as_0_3_reads(&stored), Some(6));
 
-        Arc::make_mut(&mut config.map).wire_version = 6;
-        let upgrading = config.as_seen_by(DEFAULT_TENANT);
-        assert_eq!(as_0_3_reads(&serde_json::to_value(upgrading).unwrap()), Some(4));
+        Arc::make_mut(&mut config.map).wire_version = 7;
+        let upgrading = serde_json::to_value(config.as_seen_by(DEFAULT_TENANT)).unwrap();
+        assert!(upgrading["format"].as_str().unwrap().starts_with("5:"), "0.4.0 reads it");
     }
 
     #[test]

@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 
 /// Format 1 had no shapes.
 pub const NEWEST: u16 = 6;
-/// The releases up to this format look at its number only in a node's folder.
-const LAST_UNCHECKED: u16 = 4;
 const ADVICE: &str = "the cluster has been upgraded, so use its release of the `roost` command";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,12 +29,9 @@ enum Spelling {
 impl ConfigFormat {
     /// An earlier release can return until the upgrade is finished.
     pub fn of(map: &ClusterMap) -> Self {
-        let number = match map.wire_version {
-            ..=5 => 3,
-            6 => 4,
-            7 => 5,
-            _ => NEWEST,
-        };
+        // 0.4.0 would overlook a skip, and apply the next changes in another way than its peers.
+        let is_past_0_4 = map.wire_8_in_force() || map.skipped_from.is_some();
+        let number = if is_past_0_4 { NEWEST } else { NEWEST - 1 };
         Self { number, is_in_folder: false }
     }
 
@@ -48,7 +43,7 @@ impl ConfigFormat {
 
 impl From<ConfigFormat> for Spelling {
     fn from(ConfigFormat { number, is_in_folder }: ConfigFormat) -> Self {
-        match is_in_folder || number <= LAST_UNCHECKED {
+        match is_in_folder {
             true => Self::Number(number),
             false => Self::Text(format!("{number}: {ADVICE}")),
         }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_sdk::Timestamp;
-use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{Share, TenantApp};
@@ -37,15 +36,15 @@ pub struct RunningSpans {
 
 impl RunningSpans {
     /// The spans of each class of which some object would get a shorter one from `next`. A class that
-    /// is dropped may come back with any span, so that counts too if `with_dropped`.
-    pub fn cut_short_by(&self, next: &Self, until: Timestamp, with_dropped: bool) -> PastSpans {
+    /// is dropped may come back with any span, so that counts too.
+    pub fn cut_short_by(&self, next: &Self, until: Timestamp) -> PastSpans {
         let mut ended = PastSpans::default();
         for (class, &own) in self.releases().flatten() {
             let trial =
                 self.trial.as_ref().and_then(|(share, it)| Some((share.clone(), *it.get(class)?)));
             let past = PastSpan { until, span: *self.live.get(class).unwrap_or(&own), trial };
             let shortest = next.releases().filter_map(|it| it.get(class)).min();
-            if shortest.map_or(with_dropped, |&it| it < past.longest()) {
+            if shortest.is_none_or(|&it| it < past.longest()) {
                 ended.add(class, past);
             }
         }
@@ -94,14 +93,6 @@ impl PastSpans {
 
     pub fn retain(&mut self, is_wanted: impl Fn(&str) -> bool) {
         self.0.retain(|class, _| is_wanted(class));
-    }
-
-    /// What to import in order to record these before wire version 7 is in force.
-    pub fn as_notes(&self) -> ShapeRecord {
-        let spans =
-            self.0.iter().flat_map(|(class, all)| all.iter().map(move |it| (&class[..], it)));
-        let json = |span| serde_json::to_string(span).expect("it is plain data");
-        ShapeRecord::of_span_notes(spans.map(|(class, span)| (class, json(span))))
     }
 
     pub fn extend(&mut self, other: &Self) {

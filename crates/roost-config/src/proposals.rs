@@ -28,14 +28,6 @@ impl ClusterConfig {
     }
 
     fn check_app_change(&self, tenant: &str, change: &AppChange, next: &TenantApp) -> Result<()> {
-        let has_spans = match change {
-            AppChange::Deploy(deploy) => !deploy.ends.is_empty(),
-            other => matches!(other, AppChange::ImportSpans(_)),
-        };
-        ensure!(
-            !has_spans || self.map.wire_7_in_force(),
-            "a first or a shorter `expireAfter` must wait for `roost finish-upgrade`"
-        );
         let app = self.apps.get(tenant);
         for class in next.shapes.all_class_names() {
             let is_free = self.shapes.stored_class(class).is_none();

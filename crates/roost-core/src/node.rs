@@ -171,7 +171,7 @@ impl Node {
                     runners.post(runner, OwnerMail::EffectDone(ticket, result));
                 } else {
                     let mut outputs = OwnerOutputs::default();
-                    outputs.pass_on_result(cx, &ticket, result);
+                    outputs.pass_on_result(&ticket, result);
                     collect(outputs, out);
                 }
             }
@@ -499,9 +499,7 @@ fn deliver(
         }
         Some(_) => {
             cx.counters.shed += 1;
-            if cx.map.wire_6_in_force() {
-                out.post(Address::Node(delivery.reply_to.gateway), Message::Behind(shard, None));
-            }
+            out.post(Address::Node(delivery.reply_to.gateway), Message::Behind(shard, None));
             Verdict::Declined(Problem::Overloaded)
         }
         None => Verdict::NotLeader { shard, leader: shards.leader_hint(shard) },

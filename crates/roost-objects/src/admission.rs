@@ -125,7 +125,7 @@ impl Owner<'_> {
     /// `wait` is how long the gateway's call has waited, unless it is refused.
     pub fn tell_if_behind(&mut self, gateway: NodeId, wait: Option<Duration>) {
         let cx = &self.txn.cx;
-        if self.state.lag.should_tell(cx.now.instant, gateway, wait) && cx.map.wire_6_in_force() {
+        if self.state.lag.should_tell(cx.now.instant, gateway, wait) {
             self.txn.outputs.tell_behind(gateway, self.txn.shard);
         }
     }

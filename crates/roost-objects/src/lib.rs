@@ -148,7 +148,7 @@ impl Owners {
                     drop(places);
                     self.shared.budget.lock().recount_transfers(shard, 0);
                     for (ticket, result) in std::mem::take(&mut state.results_in_handover) {
-                        self.outputs.pass_on_result(cx, &ticket, result);
+                        self.outputs.pass_on_result(&ticket, result);
                     }
                     state.tasks.addressing.abandon(shards.storage());
                     let leader = shards.leader_hint(shard);
@@ -194,7 +194,7 @@ impl Owners {
     ) {
         match self.owner(cx, shards, ticket.shard) {
             Some(mut owner) => owner.on_effect_done(ticket, result),
-            None => self.outputs.pass_on_result(cx, &ticket, result),
+            None => self.outputs.pass_on_result(&ticket, result),
         }
     }
 

@@ -47,7 +47,7 @@ impl Owner<'_> {
         self.tasks().cancel_all_timers(object);
         self.tasks().drop_refused_sends(object);
         let mut erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);
-        if object.header.schema.is_some() && self.txn.cx.map.wire_7_in_force() {
+        if object.header.schema.is_some() {
             erased = erased.with(DELETED_ROW.into(), &());
         }
         self.txn.write(&object.space, erased);

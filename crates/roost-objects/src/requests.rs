@@ -236,10 +236,6 @@ impl Owner<'_> {
         };
         let is_postponed = matches!(ending, Ending::Postponed);
         match ending {
-            // A node of wire version 5 would take a placeholder for the answer, and knows no events.
-            Ending::Later | Ending::Listening if !self.txn.cx.map.wire_6_in_force() => {
-                return self.decline(delivery.reply_to, Verdict::Declined(Problem::OldBuild));
-            }
             Ending::Listening if let Some(call) = delivery.request.operation.call() => {
                 let (now, topic) =
                     (self.txn.cx.now.instant, (object.key.clone(), call.method.clone()));
@@ -308,15 +304,11 @@ impl Owner<'_> {
     /// something stays open there, so that the client is never told that nothing was applied.
     fn postpone(&mut self, object: &mut Object, serving: &Serving, applied: Option<Applied>) {
         let delivery = &serving.delivery;
-        let mut verdict =
-            Verdict::Postponed { shard: self.txn.shard, has_changed: applied.is_some() };
-        if !self.txn.cx.map.wire_6_in_force() {
-            (verdict, _) = verdict.split_wait();
-        }
+        let verdict = Verdict::Postponed { shard: self.txn.shard, has_changed: applied.is_some() };
         let Some(applied) = applied else { return self.decline(delivery.reply_to, verdict) };
         let hints = self.birth_hints(object, delivery);
         let answer = Answer::unfinished(object.header.version);
-        let is_recorded = delivery.request.operation.writes() && self.txn.cx.map.wire_7_in_force();
+        let is_recorded = delivery.request.operation.writes();
         self.save_request(object, serving, &applied, is_recorded.then_some(&answer));
         if applied.filled {
             self.migrations().go_to_birth_site(object, hints);
@@ -386,7 +378,7 @@ impl Owner<'_> {
         }
         let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
         let verdict = match request.operation {
-            Operation::SnapshotRead { .. } if !logged && cx.map.wire_6_in_force() => {
+            Operation::SnapshotRead { .. } if !logged => {
                 let process = ProcessId::new(cx.incarnation, serving.deploy);
                 Verdict::ReadBy { answer, location, process }
             }

@@ -208,7 +208,6 @@ impl Owner<'_> {
                 cluster: self.txn.cx.cluster,
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
-                may_be_read_by_0_3: !self.txn.cx.map.wire_7_in_force(),
                 retired_receipt: match object.life {
                     Life::Unborn => receipts(&self.txn, object).pop(),
                     Life::Here | Life::Left(_) => None,
@@ -281,11 +280,6 @@ impl Owner<'_> {
             (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
                 self.shed(serving.delivery.reply_to, Excess::OfAll)
             }
-            (TurnCause::Request(serving), Err(Problem::Blocked))
-                if !self.txn.cx.map.wire_6_in_force() =>
-            {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
-            }
             (TurnCause::Request(serving), Err(problem)) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(problem))
             }
@@ -306,12 +300,6 @@ impl Owner<'_> {
         result: Result<Completion, Failure>,
     ) {
         let result = result.and_then(|done| done.checked(has_callback(&due.task)));
-        let result = result.and_then(|done| match done.ending {
-            Ending::Later if !self.txn.cx.map.wire_6_in_force() => Err(Failure::BadArguments(
-                "no callback can answer until `roost finish-upgrade`".into(),
-            )),
-            _ => Ok(done),
-        });
         let Completion { result, mut changes, ending } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,

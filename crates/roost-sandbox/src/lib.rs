@@ -15,7 +15,6 @@ pub mod world;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use roost_sdk::App;
 use wasmtime::error::Context;
@@ -31,7 +30,6 @@ pub use self::vm::{thread_cpu_time, unrestored_bytes};
 #[derive(Clone)]
 pub struct Sandbox {
     engine: vm::Engine,
-    is_upgrading: Arc<AtomicBool>,
 }
 
 /// Why an engine or a bundle was refused, with the stack of any code that failed.
@@ -71,12 +69,7 @@ impl Sandbox {
         machine_code: Option<&Path>,
     ) -> Result<Self, LoadError> {
         let engine = vm::Engine::compile(&|name| read(locate, name), machine_code)?;
-        Ok(Self { engine, is_upgrading: Arc::default() })
-    }
-
-    /// While the flag is set, its apps store nothing that Roost's last release could not read.
-    pub fn with_upgrade_flag(self, is_upgrading: Arc<AtomicBool>) -> Self {
-        Self { is_upgrading, ..self }
+        Ok(Self { engine })
     }
 
     /// Runs the top-level code of the bundle in `folder`, and returns the app that it describes.
@@ -102,8 +95,7 @@ impl Sandbox {
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
         let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS].concat();
-        let program =
-            Program::load(&self.engine, functions, &code, source_map, self.is_upgrading.clone());
+        let program = Program::load(&self.engine, functions, &code, source_map);
         globals::pass_lines_to_log();
         let program = Arc::new(program?);
         let app = tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?;

@@ -1,7 +1,6 @@
 //! A loaded bundle: its image, its description and the functions that the host calls in it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use roost_sdk::console::{self, Level};
 use roost_sdk::runtime::{Address, Call};
@@ -23,8 +22,6 @@ pub struct Program {
     pub description: &'static Description,
     pub exports: Exports,
     pub source_map: SourceMap,
-    /// See [`Sandbox::with_upgrade_flag`](crate::Sandbox::with_upgrade_flag).
-    pub is_upgrading: Arc<AtomicBool>,
 }
 
 /// Values in the image. The lists are in the description's order.
@@ -51,7 +48,6 @@ impl Program {
         functions: Vec<HostFunction>,
         code: &str,
         source_map: SourceMap,
-        is_upgrading: Arc<AtomicBool>,
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
             let guard = js.eval(include_str!("classes/earlier_sdk.js"), "earlier_sdk.js")?;
@@ -66,7 +62,7 @@ impl Program {
         });
         let (image, (description, exports)) =
             built.map_err(|fault| wasmtime::Error::msg(report(&source_map, &fault)))?;
-        Ok(Self { image, description, exports, source_map, is_upgrading })
+        Ok(Self { image, description, exports, source_map })
     }
 
     /// The fault's message, and its stack with the places that its author knows.

@@ -259,9 +259,6 @@ impl<'a> Presence<'a> {
 
     /// `None` if even this build would misread it, so that a visitor can always leave under its own.
     fn reading_of(&self, on_leave: &str, args: &str) -> Option<String> {
-        if self.invocation.rows.may_be_read_by_0_3() {
-            return None;
-        }
         let call = Call { method: on_leave.into(), args: args.to_owned().into() };
         let read_as = Carried::rewrite_call((self.arguments_of)(on_leave), &call)?;
         self.find_misread(on_leave, &read_as).is_none().then_some(read_as)

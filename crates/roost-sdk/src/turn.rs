@@ -77,21 +77,10 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.rows.restored_from()
     }
 
-    /// Always true: it asks about the upgrade to Roost 0.2, which every cluster has finished.
-    #[deprecated(note = "always true; for a change that ships with 0.3, use `is_upgraded_to_0_3`")]
-    pub fn is_upgrade_finished(&self) -> bool {
-        true
-    }
-
-    /// False while a node may run Roost 0.2, or go back to it: until `roost finish-upgrade`. It names
-    /// its release so that no later upgrade makes it false again.
-    pub fn is_upgraded_to_0_3(&self) -> bool {
-        !self.draft.guard.gaps().is_upgrading
-    }
-
-    /// False while a node may run Roost 0.3, or go back to it: until `roost finish-upgrade`.
-    pub fn is_upgraded_to_0_4(&self) -> bool {
-        !self.draft.guard.gaps().may_run_0_3
+    /// Whether every node has this release of Roost or a later one, for good. `is_upgraded_to(0, 5)`
+    /// turns true at the `roost finish-upgrade` that ends the upgrade to 0.5, and stays so.
+    pub fn is_upgraded_to(&self, major: u16, minor: u16) -> bool {
+        self.draft.guard.gaps().is_upgraded_to(major, minor)
     }
 
     /// Makes `call` once, no earlier than `at`. Replaces any timer of the same name.

@@ -56,9 +56,7 @@ impl Sim {
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
         assert_ne!(from, to, "a node has no link to itself");
         let packet = if self.network.bars_relays { without_relayed(&packet) } else { packet };
-        if self.network.bits_per_second.is_none()
-            || !self.machines[from.0 as usize].map.wire_7_in_force()
-        {
+        if self.network.bits_per_second.is_none() {
             return self.send_packet(from, to, packet, false);
         }
         let messages: Vec<PeerMessage> = codec::decode(&packet).expect("as encoded");

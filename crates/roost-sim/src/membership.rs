@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_core::Node;
 use roost_core::cluster::{MapChange, NodeState, TopologySite};
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::io::Input;
@@ -72,8 +71,7 @@ impl Sim {
     pub fn try_widen(&mut self) -> bool {
         for id in self.nodes() {
             let process = self.machines[id.0 as usize].process.as_mut();
-            let is_informed = |it: &&mut Node| it.context().map.wire_6_in_force();
-            let node = process.map(|process| &mut process.node).filter(is_informed);
+            let node = process.map(|process| &mut process.node);
             let widening = self.widenings.entry(id).or_default();
             if let Some(change) = node.and_then(|node| node.widening(widening)) {
                 self.try_change_map(&change);

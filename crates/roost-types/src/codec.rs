@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 /// The newest that this build speaks, and the one that it founds clusters with.
 pub const WIRE_VERSION: u16 = 8;
 /// At most the previous release's newest, so that the two can share a cluster.
-pub const OLDEST_WIRE_VERSION: u16 = 5;
+pub const OLDEST_WIRE_VERSION: u16 = 7;
 /// Each format only adds to the one before, so one reader serves all.
 pub const DISK_FORMAT: u16 = 7;
 pub const OLDEST_DISK_FORMAT: u16 = 1;

@@ -172,13 +172,10 @@ impl PaymentAudit {
     #[roost(internal)]
     fn list(&mut self, turn: &mut Turn<Self>) {
         let Some(Progress { listing: Some(listing), .. }) = self.progress.get() else { return };
-        if turn.is_upgraded_to_0_4() {
-            turn.run_then(ListMarkedCharges(listing.next), Self::CALL.on_page(listing.serial));
-        } else {
-            turn.run_then(listing.next, Self::CALL.on_listed(listing.serial));
-        }
+        turn.run_then(ListMarkedCharges(listing.next), Self::CALL.on_page(listing.serial));
     }
 
+    /// Only work that an earlier build stored calls this.
     #[roost(internal)]
     fn on_listed(&mut self, turn: &mut Turn<Self>, serial: u64, outcome: Outcome<ChargePage>) {
         self.on_page(turn, serial, outcome.map(MarkedPage::from));
@@ -286,12 +283,7 @@ pub(crate) fn audit_order<C>(turn: &mut Turn<C>, label: &str) {
 
 /// The same for an order that has searched. It leaves the charges of other halls alone.
 pub(crate) fn audit_searched_order<C>(turn: &mut Turn<C>, label: &str, has_listed: bool) {
-    match turn.is_upgraded_to_0_4() {
-        true => {
-            turn.send(&name_of(&label), PaymentAudit::CALL.start_after_search(label, has_listed))
-        }
-        false => audit_order(turn, label),
-    }
+    turn.send(&name_of(&label), PaymentAudit::CALL.start_after_search(label, has_listed));
 }
 
 impl Progress {

@@ -3,7 +3,7 @@
 //! Each join and each admission changes the queue's progress. If a place were read from that, every
 //! watch of a place would run again at every write.
 
-use roost_sdk::{Turn, data};
+use roost_sdk::data;
 
 use super::queue::Queue;
 
@@ -36,15 +36,13 @@ impl Queue {
     }
 
     /// For every turn that moves the front, which was at `before`.
-    pub(super) fn mark_front(&mut self, turn: &Turn<Self>, before: Front) {
+    pub(super) fn mark_front(&mut self, before: Front) {
         let front = self.front();
         let steps = [before.called..front.called, before.shown..front.shown];
         let is_long = steps
             .iter()
             .any(|step| step.end.saturating_sub(step.start) > MOST_BLOCKS * BLOCK_BUYERS);
         match self.least_front.get() {
-            // An earlier release would admit buyers and leave no mark.
-            None if !turn.is_upgraded_to_0_3() => {}
             Some(_) if !is_long => {
                 for step in steps.into_iter().filter(|step| !step.is_empty()) {
                     for block in step.start / BLOCK_BUYERS..step.end.div_ceil(BLOCK_BUYERS) {

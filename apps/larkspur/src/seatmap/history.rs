@@ -61,7 +61,7 @@ impl SeatMap {
     }
 
     pub(super) fn note_creation(&mut self, turn: &Turn<Self>) {
-        if turn.is_upgraded_to_0_4() && turn.version() >= IMPORTED_VERSIONS {
+        if turn.version() >= IMPORTED_VERSIONS {
             self.follows_import.set(&true);
         }
     }
@@ -69,11 +69,7 @@ impl SeatMap {
     /// A whole import needs an empty tenant, so a hall that has been here all along shows that there
     /// was none.
     pub(super) fn note_payment(&mut self, turn: &mut Turn<Self>) {
-        if turn.is_upgraded_to_0_4()
-            && !self.has_vouched.get()
-            && !self.follows_import.get()
-            && !turn.is_restored_since_0_4()
-        {
+        if !self.has_vouched.get() && !self.follows_import.get() && !turn.is_restored_since_0_4() {
             self.has_vouched.set(&true);
             vouch_for_new_halls(turn);
         }

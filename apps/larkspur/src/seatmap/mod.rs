@@ -346,14 +346,11 @@ impl SeatMap {
         let mut payment = self.next_payment(turn, &id, &seats);
         let name = name_of(&(&id, &seats));
         self.payments.insert(&name, &(self.payments.get(&name).unwrap_or(0) + 1));
-        // Release 0.2 has no ledger, and would hold up an order that has a label.
-        if turn.is_upgraded_to_0_3() {
-            let hash = name_of(&payment.reference);
-            self.issued.insert(&hash, &());
-            turn.send(turn.id(), PaymentLedger::CALL.record(&hash));
-            let order_label = label::of_order(turn.tenant(), turn.id(), &id, &seats);
-            payment.label = Some(label::of_charge(&order_label, &self.name.get()));
-        }
+        let hash = name_of(&payment.reference);
+        self.issued.insert(&hash, &());
+        turn.send(turn.id(), PaymentLedger::CALL.record(&hash));
+        let order_label = label::of_order(turn.tenant(), turn.id(), &id, &seats);
+        payment.label = Some(label::of_charge(&order_label, &self.name.get()));
         Ok(payment)
     }
 
@@ -400,7 +397,7 @@ impl SeatMap {
     ) -> Result<()> {
         let life = self.take_life_of_lock(&order);
         let is_restored = life.is_some_and(|it| it != present_life(turn));
-        if let Some(life) = life.filter(|_| turn.is_upgraded_to_0_4()) {
+        if let Some(life) = life {
             self.record_sale(life, view::checkout_of(&order), &seats);
         }
         self.change(turn, &seats, Some(Claim::Sold { buyer }), |seat, claim| {

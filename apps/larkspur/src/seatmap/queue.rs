@@ -62,7 +62,7 @@ impl Queue {
         }
         // Marks should begin before a crowd watches, and need not cost each join a read.
         if position.is_multiple_of(BLOCK_BUYERS) {
-            self.mark_front(turn, self.front());
+            self.mark_front(self.front());
         }
         if position == admitted {
             self.schedule_door(turn);
@@ -105,7 +105,7 @@ impl Queue {
             progress.admitted += count;
             progress.admitted
         });
-        self.mark_front(turn, before);
+        self.mark_front(before);
         self.send_news(turn);
         admitted
     }

@@ -178,7 +178,7 @@ impl Queue {
         }
         let before = self.front();
         self.roll.set(&Some(roll));
-        self.mark_front(turn, before);
+        self.mark_front(before);
         self.send_news(turn);
     }
 }

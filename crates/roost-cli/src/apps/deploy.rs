@@ -56,7 +56,7 @@ pub(super) async fn deploy_files(
     percent: u8,
     began: Instant,
 ) -> Result<String> {
-    Rollout::check_cluster(remote, tenant)?;
+    remote.config.require_tenant(tenant)?;
     let bundle = files.upload(remote, tenant).await?;
     roll_out(remote, Rollout { tenant, bundle, percent, is_rollback: false }, began).await
 }
@@ -65,7 +65,7 @@ pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) ->
     let began = Instant::now();
     let mut remote = Remote::connect_agreed_for_app(target).await?;
     let tenant = &tenant.name_in(&remote.config)?;
-    Rollout::check_cluster(&remote, tenant)?;
+    remote.config.require_tenant(tenant)?;
     let app = remote.config.apps.get(tenant).context("no app has been deployed")?;
     let bundle = match release {
         Some(id) => (app.former().chain(&app.live).find(|it| it.id() == id))

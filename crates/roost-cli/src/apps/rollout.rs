@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use roost_client::Method;
 use roost_config::{AppChange, Bundle, ClusterConfig, ConfigChange, Deploy, TenantApp};
 use roost_core::ids::{NodeId, SiteId};
@@ -62,12 +62,6 @@ fn lacks_of(subject: &str, release: &Description, app: &TenantApp) -> Option<Str
 }
 
 impl Rollout<'_> {
-    /// Fails early where the cluster would refuse any release.
-    pub fn check_cluster(remote: &Remote, tenant: &str) -> Result<()> {
-        ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
-        remote.config.require_tenant(tenant)
-    }
-
     pub async fn describe(remote: &Remote, tenant: &str, bundle: &Bundle) -> Result<Description> {
         Ok(load_everywhere(remote, tenant, bundle).await?.0)
     }
@@ -134,13 +128,9 @@ impl Rollout<'_> {
                 Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
             )
         };
-        let description = &match config.map.wire_7_in_force() {
-            true => description.clone(),
-            false => description.without_untyped_arguments(),
-        };
-        // With its keys, a release would be another build to 0.3.0 and to the records that it made.
+        // With its keys, a release would be another build to a record that 0.3.0 made.
         let keyless = description.without_keys();
-        let is_of_0_3 = !config.map.wire_7_in_force() || shapes.has_details_of(&keyless);
+        let is_of_0_3 = shapes.has_details_of(&keyless);
         let described = change(Some(if is_of_0_3 { keyless } else { description.clone() }));
         let proposal = ConfigChange::App { tenant: tenant.into(), change: described.clone() };
         let with_it = config.with_proposal(&proposal)?;

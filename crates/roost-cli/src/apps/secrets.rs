@@ -7,7 +7,7 @@ use roost_client::Target;
 use roost_config::AppChange;
 use roost_node::control::secrets::{MAX_VALUE_BYTES, SecretOrder};
 
-use super::{Rollout, Tenant, ask, changes};
+use super::{Tenant, ask, changes};
 use crate::output;
 use crate::remote::{Remote, Targeted};
 
@@ -58,7 +58,7 @@ fn read_value() -> Result<String> {
 async fn connect(target: Target, tenant: Tenant) -> Result<(Remote, String)> {
     let remote = Remote::connect_agreed_for_app(target).await?;
     let tenant = tenant.name_in(&remote.config)?;
-    Rollout::check_cluster(&remote, &tenant)?;
+    remote.config.require_tenant(&tenant)?;
     Ok((remote, tenant))
 }
 

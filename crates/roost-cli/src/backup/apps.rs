@@ -218,7 +218,7 @@ async fn rehearse<'a>(
     app: &ExportedApp,
     cut: Timestamp,
 ) -> Result<(Option<Rollout<'a>>, Option<AppChange>)> {
-    Rollout::check_cluster(remote, tenant)?;
+    remote.config.require_tenant(tenant)?;
     ensure!(
         !app.lacks_release || has_release(&remote.config, tenant),
         "its release was in the shards that the file lacks. Deploy it first"

@@ -24,7 +24,6 @@ use crate::operator::hex;
 use crate::status::Outage;
 
 const FORMAT: u32 = 6;
-const FIRST_PARTIAL_FORMAT: u32 = 4;
 /// Releases before 0.2.0 wrote a record as large as a link carries, in base64.
 const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
@@ -77,12 +76,7 @@ impl Header {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
             // The last release must be able to import it for as long as it can return.
-            roost_export: match config.map.wire_version {
-                ..=5 => 3,
-                6 => 4,
-                7 => 5,
-                _ => FORMAT,
-            },
+            roost_export: if config.map.wire_8_in_force() { FORMAT } else { FORMAT - 1 },
             cluster: config.id.clone(),
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
@@ -96,10 +90,8 @@ impl Header {
         }
     }
 
-    /// A release that knows no partial files must refuse it, and not take it for a whole one.
     pub fn marked(self, partial: Partial) -> Self {
-        let roost_export = self.roost_export.max(FIRST_PARTIAL_FORMAT);
-        Self { roost_export, partial: Some(partial), ..self }
+        Self { partial: Some(partial), ..self }
     }
 
     /// Before release 0.2.0, a file of one class looked just like a whole export of a cluster whose
@@ -358,6 +350,6 @@ mod tests {
         assert_eq!(refusal("MQ==", "Mg=="), "line 5: the file is damaged: its checksum is wrong");
         assert_eq!(refusal("large", "other"), "line 4: default/log/other is unfinished");
         assert!(refusal("2027", "2026").contains("checksum"));
-        assert!(refusal("\"roost_export\":2", "\"roost_export\":6").contains("format 6"));
+        assert!(refusal("\"roost_export\":2", "\"roost_export\":99").contains("format 99"));
     }
 }

@@ -67,7 +67,7 @@ impl RunningReleases {
         let each = |span| shapes.all_class_names().map(|it| (it.clone(), span)).collect();
         let then = self.spans((remote, tenant), each(Duration::MAX)).await?;
         let next = next.spans((remote, tenant), each(Duration::ZERO)).await?;
-        let mut ended = then.cut_short_by(&next, cut, remote.config.map.wire_7_in_force());
+        let mut ended = then.cut_short_by(&next, cut);
         ended.retain(|class| shapes.stored_class(class).is_some());
         Ok(ended)
     }
@@ -77,7 +77,7 @@ impl RunningReleases {
         (remote, tenant): (&Remote, &str),
         if_unknown: ReleaseSpans,
     ) -> Result<RunningSpans> {
-        let (client, path) = (remote.client_since_wire(7).await?, apps::path(tenant, "spans"));
+        let (client, path) = (remote.client()?, apps::path(tenant, "spans"));
         let load = async |bundle: &Bundle| {
             let spans = client.request::<Option<_>>(Method::PUT, &path, bundle).await;
             let failed =

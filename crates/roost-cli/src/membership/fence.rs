@@ -54,10 +54,6 @@ pub async fn waive(
     without_audit: bool,
 ) -> Result<Option<Waiver>> {
     let grant = |config: &mut ClusterConfig, survey: &Survey| {
-        ensure!(
-            config.map.wire_6_in_force(),
-            "this waits for `roost finish-upgrade`; until then, start the nodes or declare them lost"
-        );
         let waiver = survey.waiver_for(&config.map, nodes);
         if let Some(waiver) = &waiver {
             if let Some(node) = survey.isolated_witness(waiver) {
@@ -188,10 +184,7 @@ impl Fence<'_> {
             }
             _ => Vec::from_iter(concerned.map(|it| *it.0).filter(|&it| check.must_recover(it))),
         };
-        if recovering.is_empty()
-            || !map.wire_6_in_force()
-            || matches!(self.caution, Caution::Forced)
-        {
+        if recovering.is_empty() || matches!(self.caution, Caution::Forced) {
             return Ok(());
         }
         let reports_but_from = async |absent: &[NodeId]| -> Result<Vec<ChannelReport>> {

@@ -125,7 +125,7 @@ async fn act(action: Action, remote: &Remote, outage: &Outage) -> Result<()> {
             // A refused send would apply after its sender's later messages, so each must be named.
             let entries = scope.list(remote, outage).await?.into_iter();
             let (refused, others): (Vec<_>, _) = entries.partition(Entry::is_refused_send);
-            print_retried(retry_all(remote, others).await?, refused.len())
+            print_retried(retry_all(others).await?, refused.len())
         }
         Action::Retry(choice) => {
             print_retried(choice.order_each(remote, outage, FailedOrder::Retry).await?, 0)
@@ -228,15 +228,12 @@ pub async fn retry_crashed(remote: &mut Remote, lifted: &[blocks::Scope]) -> Res
             |it: &blocks::Scope| blocks::Scope { arguments: None, ..it.clone() }.contains(&own);
         work.cause == Cause::Crashed && lifted.iter().any(covers)
     });
-    retry_all(remote, entries).await
+    retry_all(entries).await
 }
 
 /// Only its owner can tell whether a send has been refused since it was listed.
-async fn retry_all(remote: &Remote, entries: Vec<Entry>) -> Result<usize> {
-    match remote.config.map.wire_7_in_force() {
-        true => order_all(entries, FailedOrder::RetryUnlessRefused).await,
-        false => order_all(entries, FailedOrder::Retry).await,
-    }
+async fn retry_all(entries: Vec<Entry>) -> Result<usize> {
+    order_all(entries, FailedOrder::RetryUnlessRefused).await
 }
 
 /// Returns how many pieces of work got the order.

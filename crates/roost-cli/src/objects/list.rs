@@ -40,9 +40,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (remote, outage) = Outage::connect(args.target).await?;
     let filter = Filter { tenant: Some(args.tenant.clone()), class: args.class.clone() };
-    let can_page = outage.is_empty() && remote.config.map.wire_6_in_force();
     let batches = match args.prefix {
-        Some(prefix) if can_page => {
+        Some(prefix) if outage.is_empty() => {
             check_filter(&remote, &filter).await?;
             let (tenant, limit) = (args.tenant, args.limit.unwrap_or(MAX_IDS).clamp(1, MAX_IDS));
             let classes = args.class.map_or_else(|| classes_of(&remote, &tenant), |it| [it].into());

@@ -188,23 +188,6 @@ impl Remote {
         Ok(self.target.client(self.target.url.iter().chain(urls)).build()?)
     }
 
-    /// The same, for a request that is unknown to releases from before that wire version.
-    pub async fn client_since_wire(&self, version: u16) -> Result<Client> {
-        if self.config.map.wire_version >= version {
-            return self.client();
-        }
-        let mut reports = self.reports_of(self.config.nodes()).await;
-        reports.retain(|(_, report)| {
-            report.as_ref().ok().and_then(|it| it.wire).is_some_and(|wire| wire.newest >= version)
-        });
-        ensure!(
-            !reports.is_empty(),
-            "no upgraded node answers. Upgrade one first, or use the command of the nodes' release"
-        );
-        let urls = reports.iter().map(|(node, _)| &self.config.addresses_of(*node).url);
-        Ok(self.target.client(urls).build()?)
-    }
-
     /// A client of a node that has answered.
     pub fn client_without_retries(&self) -> Result<Client> {
         Ok(self.target.client(&self.target.url).without_retries().build()?)

@@ -77,11 +77,7 @@ async fn set(remote: &mut Remote, name: &str, quota: Quota, asked: Option<bool>)
     let config = &remote.config;
     let is_new = !config.tenants.contains_key(name)
         && !config.has_made(&ConfigChange::RemoveTenant(name.into()));
-    let compiled_in = match config.map.wire_6_in_force() {
-        true => asked.or(is_new.then_some(false)),
-        // Nodes of the last release serve every tenant.
-        false => asked.filter(|is_open| !is_open),
-    };
+    let compiled_in = asked.or(is_new.then_some(false));
     if config.would_revive_tokens(name) {
         // Tokens are dated by the operator's clock too, and not by the cluster's.
         let before = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed()?;

@@ -172,7 +172,7 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let few = union(&awaited);
     let map = &remote.config.map;
     let recovery_without = |nodes: &[NodeId]| {
-        let waiver = survey.waiver_for(map, nodes).filter(|_| map.wire_6_in_force())?;
+        let waiver = survey.waiver_for(map, nodes)?;
         let names = remote.names(nodes);
         let (flag, condition) = match audits::leaves_no_slack(&remote.config, survey, &waiver) {
             true => (

@@ -90,7 +90,7 @@ impl Balance {
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
         let now = cx.now.instant;
         self.smooth(load);
-        if now - self.reviewed < REVIEW_EVERY || !cx.map.wire_6_in_force() {
+        if now - self.reviewed < REVIEW_EVERY {
             return;
         }
         if self.offered.take_if(|&mut shard| !shards.leads(shard)).is_some() {

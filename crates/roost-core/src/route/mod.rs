@@ -220,9 +220,7 @@ impl Router {
                     if let (Address::Shard(shard), Message::Delivery(delivery)) = (to, &message) {
                         dispatcher.balance.on_delivery(shard, delivery.request.operation.writes());
                         let from = delivery.reply_to.gateway;
-                        if let wait @ Some(_) = arrivals.on_call(cx.now.instant, from, shard)
-                            && cx.map.wire_6_in_force()
-                        {
+                        if let wait @ Some(_) = arrivals.on_call(cx.now.instant, from, shard) {
                             out.post(Address::Node(from), Message::Behind(shard, wait));
                         }
                     }

@@ -161,7 +161,7 @@ impl Publisher {
         }
         if renewed.needs_answer {
             let batch = outflow.sealed_batch(cx, shards, sources, true);
-            send(cx, streamed, outflow, batch);
+            send(streamed, outflow, batch);
         }
         if outflow.wants_pages() {
             self.pages.enlist(&(shard, holder));
@@ -224,7 +224,7 @@ impl Publisher {
             && let Some(outflow) = outflows.get_mut(&holder)
             && let Some(batch) = outflow.push(cx, shards, sources, &[object])
         {
-            send(cx, streamed, outflow, batch);
+            send(streamed, outflow, batch);
         }
     }
 
@@ -278,7 +278,7 @@ impl Publisher {
             let cost = self.shards.get_mut(&shard).and_then(|published| {
                 let outflow = published.outflows.get_mut(&holder)?;
                 let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
-                send(cx, streamed, outflow, batch);
+                send(streamed, outflow, batch);
                 Some(cost)
             });
             self.pages.end_turn(&mut cx.scheduler, key, cost);
@@ -301,7 +301,7 @@ impl Publisher {
             if shards.term(shard) != *term {
                 for outflow in std::mem::take(outflows).values().filter(|it| !it.is_empty()) {
                     let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
-                    send(cx, streamed, outflow, batch);
+                    send(streamed, outflow, batch);
                 }
             } else if is_due {
                 outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
@@ -333,7 +333,7 @@ impl Publisher {
                     outflow.begin_beat(cx);
                     if !outflow.is_empty() {
                         let batch = outflow.sealed_batch(cx, shards, sources, false);
-                        send(cx, streamed, outflow, batch);
+                        send(streamed, outflow, batch);
                     }
                     self.beat_pace.charge(now, due, sources.take_cost());
                     if outflow.wants_pages() {
@@ -365,7 +365,7 @@ impl Publisher {
                 };
                 if let Some(batch) = batch {
                     distributors.insert(outflow.distributor);
-                    send(cx, streamed, outflow, batch);
+                    send(streamed, outflow, batch);
                     if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }
@@ -475,15 +475,6 @@ fn enrol(
     }
 }
 
-fn send(
-    cx: &Context,
-    streamed: &mut Vec<(NodeId, StreamMessage)>,
-    outflow: &Outflow,
-    batch: StreamBatch,
-) {
-    let message = match cx.map.wire_6_in_force() {
-        true => StreamMessage::Packed(batch.into()),
-        false => StreamMessage::Batch(batch),
-    };
-    streamed.push((outflow.distributor, message));
+fn send(streamed: &mut Vec<(NodeId, StreamMessage)>, outflow: &Outflow, batch: StreamBatch) {
+    streamed.push((outflow.distributor, StreamMessage::Packed(batch.into())));
 }

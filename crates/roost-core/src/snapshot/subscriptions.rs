@@ -147,9 +147,7 @@ impl Subscriptions {
     /// Returns whether it now rests.
     fn rest(&mut self, cx: &Context, object: &ObjectKey) -> bool {
         let Some(subscription) = self.by_object.get_mut(object) else { return false };
-        // An earlier release's leader forgets a name that a renewal leaves out.
-        let may_rest =
-            !subscription.is_named || (subscription.may_rest && cx.map.wire_6_in_force());
+        let may_rest = !subscription.is_named || subscription.may_rest;
         let Some(shard) = subscription.stream.filter(|_| may_rest) else { return false };
         self.inflows.update(shard, |inflow| {
             let until = inflow.proof.until();

@@ -108,37 +108,22 @@ async fn change(node: &Control, tenant: &str, change: AppChange) -> Result<Tenan
     {
         return Err(Problem::new(422, "bad_amendment", "the cluster lacks a file of the release"));
     }
-    let mut has_noted = false;
     while let config = node.folder().config()
-        && let mut change = after_span_notes(&config, tenant, change.clone())
         && !is_repeat(&config, tenant, &change)
     {
-        let mut notes = None;
+        let mut change = change.clone();
         if let (AppChange::Deploy(deploy), Some(app)) = (&mut change, config.apps.get(tenant)) {
             let succession = Succession::of(node, tenant, app, deploy).await?;
-            // The way back from a faulty release must stay as open as it is on 0.3.0.
-            let (is_new, records_spans) = (!app.has_admitted(deploy), config.map.wire_7_in_force());
-            if is_new || records_spans {
-                deploy.ends = succession.spans_cut_short(records_spans);
-            }
-            if !records_spans && !has_noted && deploy.ends.is_empty() {
-                notes = Some(succession.spans_cut_short(true)).filter(|it| !it.is_empty());
-            }
+            let is_new = !app.has_admitted(deploy);
+            deploy.ends = succession.spans_cut_short();
             if is_new {
                 let fits = beside(move || succession.check_keys()).await;
                 fits.map_err(|why| Problem::new(422, "bad_amendment", why))?;
             }
         }
-        let mut change = ConfigChange::App { tenant: tenant.into(), change };
-        // The notes go first, or objects could expire between the two changes.
-        let notes = notes.filter(|_| config.with_proposal(&change).is_ok());
-        if let Some(spans) = &notes {
-            let noting = AppChange::Import(spans.as_notes().into());
-            change = ConfigChange::App { tenant: tenant.into(), change: noting };
-        }
+        let change = ConfigChange::App { tenant: tenant.into(), change };
         match ledger::propose(node, config.change_count(), change).await {
             Err(problem) if problem.code == "overtaken" => ledger::refresh(node).await?,
-            Ok(_) if notes.is_some() => has_noted = true,
             proposed => {
                 proposed?;
                 break;
@@ -148,21 +133,6 @@ async fn change(node: &Control, tenant: &str, change: AppChange) -> Result<Tenan
     let own = node.clone();
     tokio::spawn(async move { release_files::remove_unused(&own).await });
     Ok(node.folder().config().apps.get(tenant).cloned().unwrap_or_default())
-}
-
-/// Notes of spans do not overtake a deploy, since they are made for it.
-fn after_span_notes(config: &ClusterConfig, tenant: &str, mut change: AppChange) -> AppChange {
-    let AppChange::Deploy(deploy) = &mut change else { return change };
-    for (later, number) in config.changes_after(0).iter().zip(1..).skip(deploy.after.0 as usize) {
-        match later {
-            ConfigChange::App { tenant: of, change } if of == tenant => match change {
-                AppChange::Import(it) if it.has_only_span_notes() => deploy.after.0 = number,
-                _ => break,
-            },
-            _ => {}
-        }
-    }
-    change
 }
 
 fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {

@@ -207,9 +207,6 @@ pub enum PutBackOrder {
 
 pub(super) async fn put_back(node: &Control, request: PutBackRequest) -> Result<Response, Problem> {
     let PutBackRequest { name, birth_site, order } = request;
-    if !node.map().wire_6_in_force() {
-        return Err(Problem::new(503, "unavailable", "this needs `roost finish-upgrade`"));
-    }
     let object = tenants_object(&name)?;
     let request = match order {
         PutBackOrder::Inspect => return Ok(json(&inspect(node, object).await?)),

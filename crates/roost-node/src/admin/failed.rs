@@ -17,9 +17,6 @@ pub struct Query {
 
 /// This node's build need not have the object's class: that may be why its work failed.
 pub(super) async fn pass_on(node: &Control, query: Query) -> Result<Value, Problem> {
-    if matches!(query.order, FailedOrder::RetryUnlessRefused(_)) && !node.map().wire_7_in_force() {
-        return Err(Problem::new(422, "bad_arguments", "that order needs `roost finish-upgrade`"));
-    }
     let request = own_request(query.object.key()?, Operation::Failed(query.order));
     let (json, _) = Problem::check(node.request(request).await)?;
     serde_json::from_slice(&json).map_err(|why| Problem::new(500, "bad_report", why))

@@ -56,7 +56,7 @@ impl Succession {
         self.running().try_for_each(|it| it.description().check_keys_of(&next))
     }
 
-    pub fn spans_cut_short(&self, with_dropped: bool) -> PastSpans {
+    pub fn spans_cut_short(&self) -> PastSpans {
         let trial = self.trial.as_ref().map(|(share, it)| (share.clone(), spans_in(it)));
         let now = RunningSpans { live: spans_in(&self.live), trial };
         let next = match (self.next_share.clone(), spans_in(&self.next)) {
@@ -65,7 +65,7 @@ impl Succession {
             }
             (None, live) => RunningSpans { live, trial: None },
         };
-        now.cut_short_by(&next, clock::wall(), with_dropped)
+        now.cut_short_by(&next, clock::wall())
     }
 }
 

@@ -76,8 +76,6 @@ pub async fn charge(
     body: &[u8],
 ) -> Result<(), Problem> {
     let (Limit { what, mib, least_bytes }, bytes) = match action {
-        // A node of 0.3.0 lacks the class.
-        _ if !node.map().wire_7_in_force() => return Ok(()),
         "secret" => (CHANGES, 0),
         "change" if matches!(parse(body)?, AppChange::NewSecrets { .. }) => (NEWS_OF_SECRETS, 0),
         // A larger one is refused for its size, which no wait would mend.

@@ -76,9 +76,6 @@ pub(crate) async fn page(node: &Control, query: IdQuery) -> Result<IdPage, Probl
     if !(1..=MAX_IDS).contains(&limit) {
         return Err(Problem::new(422, "bad_arguments", format!("`limit` is from 1 to {MAX_IDS}")));
     }
-    if !node.map().wire_6_in_force() {
-        return Err(Problem::new(503, "unavailable", "listing needs `roost finish-upgrade`"));
-    }
     let after = after.map(|id| ObjectKey::new(&tenant, &class, &id)).transpose();
     let after = after.map_err(|why| Problem::new(422, "bad_id", why))?;
     let prefix = format!("{}{tenant}/{class}/{prefix}", char::from(ObjectKey::TAG)).into();

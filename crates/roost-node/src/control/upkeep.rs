@@ -91,7 +91,7 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
         }
         let attempt = async {
             let has_succeeded = if is_current {
-                let application = ConfigChange::RecordDeploy(build.description_for(&config));
+                let application = ConfigChange::RecordDeploy(build.description.clone());
                 propose_after(node, &config, application).await
             } else {
                 is_current = ledger::refresh(node).await.is_ok();
@@ -108,17 +108,12 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
 
 /// A build that an earlier release of Roost admitted adds what that did not record of it.
 async fn submit_details(node: Control) {
-    let (build, mut configs) = (&node.exec.build, node.folder().configs());
-    loop {
-        let config = configs.borrow_and_update().clone();
-        let (record, described) = (&config.shapes, build.description_for(&config));
-        if !record.has_details_of(&described) || !record.has_restrictions_of(&described) {
-            if !propose_after(&node, &config, ConfigChange::RecordRunning(described)).await {
-                sleep(Duration::from_millis(fastrand::u64(50..500))).await;
-            }
-        } else if record.has_restrictions_of(&build.description) || configs.changed().await.is_err()
-        {
-            return;
+    let build = &node.exec.build.description;
+    while let config = node.folder().config()
+        && !(config.shapes.has_details_of(build) && config.shapes.has_restrictions_of(build))
+    {
+        if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
+            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
         }
     }
 }

@@ -113,7 +113,7 @@ async fn hold_off_next_run(node: &Control, id: &EffectId) -> Option<Infallible> 
     sleep((latest_run(node, id)?.next_run_at - clock::instant()).saturating_sub(notice)).await;
     loop {
         let LatestRun { ticket, next_run_at } = latest_run(node, id)?;
-        if next_run_at <= clock::instant() + RunNews::EXTENSION && node.map().wire_7_in_force() {
+        if next_run_at <= clock::instant() + RunNews::EXTENSION {
             node.input(Input::EffectDone(ticket, Err(RunNews::StillRunning.into_failure())));
         }
         sleep(notice).await;
@@ -144,8 +144,6 @@ async fn clear_to_begin<'a>(
     let may_last_until = clock::instant() + app.effect_timeout(&work.name);
     match latest_run(node, &(work.object.clone(), key.into())) {
         Some(latest) if may_last_until <= latest.next_run_at => Ok((app, secrets)),
-        // An owner of 0.3.0 could not be told, so the effect would wait for its whole timeout.
-        _ if !node.map().wire_7_in_force() => Ok((app, secrets)),
         _ => Err(RunNews::TooLate.into_failure()),
     }
 }

@@ -72,9 +72,7 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             if StoreSites::in_space(&txn.space(&SHIPPING)).as_ref() != Some(&stores) {
                 txn.put(&SHIPPING, StoreSites::ROW.into(), &*stores);
             }
-            if txn.cx.map.wire_7_in_force() {
-                txn.put(&SHIPPING, CHARTER_ROW.into(), &charter);
-            }
+            txn.put(&SHIPPING, CHARTER_ROW.into(), &charter);
             if let Some(shipped) = shipped {
                 txn.put(&KEPT_LOG, Bytes::new(), &shipped.index);
             }

@@ -217,10 +217,7 @@ impl ChannelAudit {
     }
 
     fn ask(&self, txn: &mut Txn<'_>, peer: ShardId, epoch: Epoch) {
-        let body = match txn.cx.map.wire_7_in_force() {
-            true => OwnerPayload::AuditForPassword(self.id),
-            false => OwnerPayload::Audit(txn.log().term()),
-        };
+        let body = OwnerPayload::AuditForPassword(self.id);
         txn.outputs.tell_leader(peer, OwnerMessage { from: txn.shard, epoch, body });
     }
 }

@@ -215,7 +215,7 @@ impl Channels {
     }
 
     pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
-        if through > last_sent_to(txn, peer) && txn.cx.map.wire_6_in_force() {
+        if through > last_sent_to(txn, peer) {
             // A forgotten record outlasted an audit that set no password.
             return self.audit.on_forgotten_record(txn, peer);
         }

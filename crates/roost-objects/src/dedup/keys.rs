@@ -218,7 +218,7 @@ pub fn file_key<'a>(
 ) -> FiledKey<'a> {
     let lifetime = lifetime_of(txn, object, request);
     let id = file(txn, object, object.header.time, lifetime, key.earlier);
-    let call = request.operation.call().filter(|_| txn.cx.map.wire_7_in_force());
+    let call = request.operation.call();
     let fingerprint =
         call.map_or_else(|| fingerprint_of(request), fingerprint_with_repeats_in_order);
     FiledKey { key, id, fingerprint }
@@ -326,9 +326,7 @@ fn age_after(txn: &Txn<'_>, log_ages: &Mutex<LogAges>, index: LogIndex) -> Durat
 
 /// For an object that is about to leave. Otherwise one that keeps moving would never drop a key.
 pub fn note_ages_of_keys(txn: &Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Object) {
-    if txn.cx.map.wire_7_in_force() {
-        object.header.keys.on_departure(|index| age_after(txn, log_ages, index));
-    }
+    object.header.keys.on_departure(|index| age_after(txn, log_ages, index));
 }
 
 /// Drops the generation that has expired, or takes a step towards that.

@@ -59,10 +59,6 @@ impl Claim<'_> {
 
     /// The other shards of its site to which the claim is passed from `shard`, in order.
     pub fn shards_after(&self, map: &ClusterMap, shard: ShardId) -> Vec<ShardId> {
-        // A leader of the last release would send the claim back.
-        if !map.wire_7_in_force() {
-            return Vec::new();
-        }
         let site = map.shard_site(shard);
         let (all, home) = (&map.site(site).shards, map.home_shard(site, self.key));
         let after = all.iter().chain(all).copied().skip_while(|&it| it != shard).skip(1);

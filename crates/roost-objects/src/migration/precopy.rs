@@ -320,13 +320,7 @@ impl Migrations<'_, '_> {
     }
 
     pub(super) fn rely_on(&mut self, key: &ObjectKey, target: ShardId, chunks: StoredChunks) {
-        if self.txn.cx.map.wire_7_in_force() {
-            self.channels.send_record(
-                self.txn,
-                target,
-                &ChannelRecord::Copied(key.clone(), chunks),
-            );
-        }
+        self.channels.send_record(self.txn, target, &ChannelRecord::Copied(key.clone(), chunks));
     }
 
     /// There is always a first chunk, even if empty, since its answer is the target's consent.

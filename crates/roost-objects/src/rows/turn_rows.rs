@@ -15,7 +15,6 @@ pub struct TurnRows {
     /// No other cluster has it.
     pub node: Incarnation,
     pub object: ObjectKey,
-    pub may_be_read_by_0_3: bool,
     /// The last receipt of an id that is unborn, and so has none among its rows.
     pub retired_receipt: Option<FileId>,
 }
@@ -44,10 +43,6 @@ impl Rows for TurnRows {
     fn lives(&self) -> Vec<u64> {
         let name = |life: u64| xxh3_64(&codec::encode(&(life, &self.object)));
         lives::of(&self.rows.0, self.cluster).into_iter().map(name).collect()
-    }
-
-    fn may_be_read_by_0_3(&self) -> bool {
-        self.may_be_read_by_0_3
     }
 
     fn is_restored_since_0_4(&self) -> bool {

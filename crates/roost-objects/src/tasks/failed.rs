@@ -84,12 +84,10 @@ impl Tasks<'_, '_> {
         History::after(earlier, failure, object.time(self.txn.cx.now.wall))
     }
 
-    /// Until the upgrade is finished no delete leaves a mark. Every empty object then counts as
-    /// deleted, as it does in release 0.3.0.
     pub(super) fn contents(&self, object: &Object) -> Contents {
         if object.header.schema.is_some() {
             Contents::Data
-        } else if self.is_marked_deleted(object) || !self.txn.cx.map.wire_7_in_force() {
+        } else if self.is_marked_deleted(object) {
             Contents::Deleted
         } else {
             Contents::Empty

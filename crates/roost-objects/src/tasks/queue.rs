@@ -338,8 +338,7 @@ impl Tasks<'_, '_> {
         }
         let contents = self.contents(object);
         let due = match history.next_try(kind, contents, now) {
-            // Release 0.3.0 would run it again when it came due.
-            None if is_send && self.txn.cx.map.wire_7_in_force() => {
+            None if is_send => {
                 // An earlier try may have failed in a way that holds its sender up.
                 self.forget_failed(object, id.serial);
                 keep_refused_send(contents, self.failed_counts(&object.key).total() as usize, now)?

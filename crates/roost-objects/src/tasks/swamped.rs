@@ -80,10 +80,8 @@ impl Tasks<'_, '_> {
     }
 
     fn tell_swamped(&mut self, object: &Object, shard: ShardId, pause: Duration) {
-        if self.txn.cx.map.wire_6_in_force() {
-            let news = OwnerPayload::Swamped { object: object.key.clone(), pause };
-            self.output.hold(LogIndex(0), HeldOutput::Message(shard, news));
-        }
+        let news = OwnerPayload::Swamped { object: object.key.clone(), pause };
+        self.output.hold(LogIndex(0), HeldOutput::Message(shard, news));
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use roost_api::runtime::Failure;
 use roost_raft::RollCall;
+use roost_types::codec;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::time::Instant;
@@ -12,7 +13,6 @@ use roost_types::wire::objects::{EntryStamp, Epoch, OwnerMessage, OwnerPayload};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
 use roost_types::wire::{Address, LoadReport, Message};
-use roost_types::{Context, codec};
 
 use crate::messages::EffectTicket;
 
@@ -92,13 +92,8 @@ impl OwnerOutputs {
 
     /// This node no longer leads the effect's shard. Unless the next leader hears, it runs the effect
     /// again after its timeout. It is told of no failure, which a repeated message would count twice.
-    pub fn pass_on_result(
-        &mut self,
-        cx: &Context,
-        ticket: &EffectTicket,
-        result: Result<Bytes, Failure>,
-    ) {
-        if let Some(output) = result.ok().filter(|_| cx.map.wire_7_in_force()) {
+    pub fn pass_on_result(&mut self, ticket: &EffectTicket, result: Result<Bytes, Failure>) {
+        if let Ok(output) = result {
             let body = OwnerPayload::EffectOutput(codec::encode(ticket), output);
             let message = OwnerMessage { from: ticket.shard, epoch: Epoch::default(), body };
             self.tell_leader(ticket.shard, message);

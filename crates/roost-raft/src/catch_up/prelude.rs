@@ -4,7 +4,6 @@
 //! first entries aside, and stays a tombstone until they reach that position.
 
 use roost_storage::Storage;
-use roost_types::Context;
 use roost_types::ids::LogIndex;
 use roost_types::wire::raft::{CopyCursor, Holding, Piece, RowKey};
 
@@ -44,14 +43,13 @@ impl Prelude {
     /// Starts the copy if the entries have reached the tombstone. Returns where the log then ends.
     pub fn finish(
         &mut self,
-        cx: &Context,
         state: &mut PersistentState,
         storage: &mut Storage,
     ) -> Option<LogIndex> {
         self.0.take_if(|_| state.holding() != Holding::Tombstone);
         let log = self.0.take_if(|log| log.last_index() >= state.commit())?;
         let end = start_copy(state, storage, log.base_at(log.last_index()))?;
-        state.put_before_log(cx, storage, &log);
+        state.put_before_log(storage, &log);
         Some(end)
     }
 

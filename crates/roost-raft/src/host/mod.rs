@@ -12,7 +12,6 @@ mod peers;
 mod stalls;
 
 use roost_storage::{Room, Storage};
-use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 use roost_types::wire::raft::PromiseLength;
@@ -60,9 +59,9 @@ impl Host<'_> {
         self.view.draining || self.peers.is_limping()
     }
 
-    /// Whether more entries could fill the disk. Before wire version 6 no other node could be told.
-    pub fn is_out_of_room(&self, cx: &Context) -> bool {
-        self.storage.room() == Room::Exhausted && cx.map.wire_6_in_force()
+    /// Whether more entries could fill the disk.
+    pub fn is_out_of_room(&self) -> bool {
+        self.storage.room() == Room::Exhausted
     }
 
     pub fn observe(&mut self, now: Instant, node: NodeId, observation: Observation) {

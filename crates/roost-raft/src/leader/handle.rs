@@ -178,7 +178,7 @@ impl<'a> Leader<'a> {
         cx: &Context,
         gateway: NodeId,
     ) -> Option<(RollCall, Condition)> {
-        if !cx.map.wire_6_in_force() || cx.must_spare_network() {
+        if cx.must_spare_network() {
             return None;
         }
         let condition = gateway_condition(cx.me, self.member, LogIndex::default())?;

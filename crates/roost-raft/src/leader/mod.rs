@@ -117,8 +117,7 @@ impl Leadership {
         let is_new =
             state.log().last_index() == LogIndex::default() || cx.map.awaits_enlistment(shard);
         let withheld =
-            (!is_new && cx.map.wire_6_in_force() && member.may_have_gone_back(cx, &membership))
-                .then_some(Withheld::ForAudit);
+            (!is_new && member.may_have_gone_back(cx, &membership)).then_some(Withheld::ForAudit);
         let mut leadership = Self { first, recovery, lease, withheld, ..Self::default() };
         leadership.kept_for_backup = host.storage.log_kept_after(shard);
         leadership.append_members(cx, host, member, membership);

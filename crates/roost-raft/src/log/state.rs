@@ -347,15 +347,11 @@ impl PersistentState {
     }
 
     /// Gives an empty log the entries that lead up to it, for a continuous backup.
-    pub fn put_before_log(&mut self, cx: &Context, storage: &mut Storage, earlier: &Log) {
+    pub fn put_before_log(&mut self, storage: &mut Storage, earlier: &Log) {
         let from = earlier.base_index();
         let (base, entries) = (earlier.base_at(from), earlier.entries_after(from, u64::MAX));
         let change = StateChange::Earlier { base, entries };
-        match cx.map.wire_7_in_force() {
-            true => drop(self.record(storage, change)),
-            // The next checkpoint keeps them.
-            false => self.apply(storage, change),
-        }
+        self.record(storage, change);
     }
 
     /// Applies the log through `index`. Returns whether a membership was among the entries.
@@ -376,7 +372,7 @@ impl PersistentState {
         let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
         let through = floor.max(within(backlog / share)).min(spared).min(self.backed);
         let bytes = self.unlogged_trim.0 + self.log.bytes_between(self.log.base_index(), through);
-        let is_due = bytes > (backlog / UNLOGGED_TRIM_SHARE) as u64 && cx.map.wire_6_in_force();
+        let is_due = bytes > (backlog / UNLOGGED_TRIM_SHARE) as u64;
         self.unlogged_trim = (bytes, is_due);
         self.log.trim(through);
     }

@@ -34,10 +34,7 @@ impl Member {
     /// A leader that has just restarted cannot know that, and would wait for its audit.
     pub fn tell_if_nothing_is_lost(&self, cx: &Context, host: &mut Host<'_>, leader: NodeId) {
         let log = self.state.log();
-        if cx.map.wire_7_in_force()
-            && log.last().term == self.state.term()
-            && !self.may_have_gone_back(cx, log.membership())
-        {
+        if log.last().term == self.state.term() && !self.may_have_gone_back(cx, log.membership()) {
             self.send(host, leader, Rpc::NothingLost);
         }
     }

@@ -91,7 +91,7 @@ impl Follower {
             AppendKind::Entries { prev, entries } => {
                 self.on_entries(host, member, from, prev, entries)
             }
-            AppendKind::Copy(pass, piece) => self.on_piece(cx, state, storage, pass, *piece),
+            AppendKind::Copy(pass, piece) => self.on_piece(state, storage, pass, *piece),
             AppendKind::StandIn(base) => {
                 self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
                 if state.holding() == Holding::Partial {
@@ -147,7 +147,6 @@ impl Follower {
 
     fn on_piece(
         &mut self,
-        cx: &Context,
         state: &mut PersistentState,
         storage: &mut Storage,
         pass: Pass,
@@ -158,7 +157,7 @@ impl Follower {
             self.missed = None;
             return;
         }
-        self.verified = self.prelude.finish(cx, state, storage).unwrap_or(self.verified);
+        self.verified = self.prelude.finish(state, storage).unwrap_or(self.verified);
         if let Some(base) = piece.base.take() {
             self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
         }
@@ -224,7 +223,7 @@ impl Follower {
             let is_stuck_learner = state.cursor().is_some()
                 && !state.log().membership().is_voter(cx.me)
                 && !host.storage.has_room_for_copies();
-            if host.is_out_of_room(cx) || (is_stuck_learner && cx.map.wire_6_in_force()) {
+            if host.is_out_of_room() || is_stuck_learner {
                 member.send(host, self.leader, Rpc::OutOfRoom);
             }
         }

@@ -1,7 +1,5 @@
 //! The host's functions behind a writing method's `turn`: timers, messages and effects.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use roost_sdk::Timestamp;
 use roost_sdk::guest::GuestTurn;
 use roost_sdk::runtime::{Address, Callback, Effect, Event, Message, Timer};
@@ -153,10 +151,7 @@ impl TurnScope {
         ensure!(method.outcome.is_some(), "`{}` must be declared with `callback`", method.name);
         let args = self.program.take(js, &method.args, context, &method.name)?;
         let answered = match &self.rights {
-            // 0.3.0 would refuse the names as an unknown argument.
-            Rights::Write(_, running, answered)
-                if method.answers && !self.program.is_upgrading.load(Relaxed) =>
-            {
+            Rights::Write(_, running, answered) if method.answers => {
                 answered.passed_on(running, method)
             }
             _ => Answered::default(),

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use roost_sandbox::NoFetch;
@@ -65,13 +63,9 @@ fn a_rust_worlds_route_does_not_deny_a_write_whose_answer_is_still_to_come() {
 }
 
 #[test]
-fn a_callback_names_the_method_that_it_answers_only_once_the_upgrade_is_finished() {
-    let (folder, is_upgrading) = (bundle("answers"), Arc::new(AtomicBool::new(true)));
-    let sandbox = sandbox(&folder).with_upgrade_flag(is_upgrading.clone());
-    let app = sandbox.load(folder.path(), Arc::new(NoFetch)).unwrap();
+fn a_callback_names_the_method_that_it_answers() {
+    let app = load("answers");
     let context = |class, method| effects_of(&app, class, method).remove(0).then.unwrap().context;
-    assert_eq!(context("desk", "reserve"), "{}");
-    is_upgrading.store(false, Relaxed);
     let stored: Value = serde_json::from_slice(&context("desk", "reserve")).unwrap();
     let answers = stored["roost:answers"].as_array().unwrap();
     assert_eq!(Vec::from_iter(answers.iter().map(|it| &it["method"])), ["reserve"]);

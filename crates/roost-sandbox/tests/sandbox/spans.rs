@@ -111,28 +111,6 @@ async fn an_import_under_a_release_with_a_shorter_span_leaves_an_object_its_own(
 }
 
 #[tokio::test]
-async fn a_rollback_before_the_upgrade_is_finished_leaves_an_object_its_longer_span() {
-    let cluster = Cluster::start_upgrading().await;
-    cluster.deploy(&basket(60), &[]).await.unwrap();
-    fill(&cluster, "early").await;
-    cluster.deploy(&basket(24 * 60), &[]).await.unwrap();
-    cluster.run(&["rollback"]).await.unwrap();
-    assert_eq!(past_spans(&cluster).await, Value::Null, "0.3.0 would drop it");
-    fill(&cluster, "late").await;
-
-    // Only a development cluster can skip time.
-    let restored = Cluster::start(&[]).await;
-    let file = restored.path("export").display().to_string();
-    cluster.run(&["export", &file]).await.unwrap();
-    cluster.stop().await;
-    restored.run(&["import", &file]).await.unwrap();
-    restored.skip_two_hours().await;
-    until("the late one has had its hour", async || !is_full(&restored, "late").await).await;
-    assert!(is_full(&restored, "early").await, "its day was forgotten");
-    restored.stop().await;
-}
-
-#[tokio::test]
 async fn a_read_that_migrates_does_not_begin_a_first_span() {
     const SPAN: &str = "life = expireAfter(60 * 60_000);";
     let cluster = Cluster::start(&[]).await;

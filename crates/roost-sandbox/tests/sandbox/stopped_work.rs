@@ -203,34 +203,3 @@ async fn a_block_stops_a_method_that_runs_as_a_visitor_leaves() {
     until("it runs", async || stage(&cluster).await == "left").await;
     cluster.stop().await;
 }
-
-#[tokio::test]
-async fn until_the_upgrade_is_finished_an_effect_that_is_late_begins_with_no_further_run() {
-    let cluster =
-        given_a_job(Cluster::start_upgrading_with("private_hosts = ['127.0.0.1']").await).await;
-    let admin = cluster.target_of(&["admin", "test"]).await;
-    let near = admin.client([&cluster.nodes[0].url]).without_retries().build().unwrap();
-    let runs = async || inspect(&cluster).await["effects"][0]["runs"].as_u64();
-    // A stall or a new leader rightly adds a run, so a trial that has one shows nothing.
-    for _ in 0..5 {
-        let bank = Bank(TcpListener::bind("127.0.0.1:0").await.unwrap());
-        call(&cluster, "order", bank.order("first")).await;
-        let first_attempt = bank.next_request().await;
-        overdraw_quota(&cluster, &near).await;
-        drop(first_attempt);
-        until("it runs again", async || runs().await > Some(1)).await;
-        // This is more than a second run's room to begin in.
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-        lift_quota(&cluster).await;
-        let (_, request) = bank.next_request().await;
-        if runs().await == Some(2) {
-            return cluster.stop().await;
-        }
-        pay(request).await;
-        tokio::select! {
-            () = until("it is paid", async || runs().await.is_none()) => {}
-            () = async { loop { bank.pay_next().await; } } => {}
-        }
-    }
-    panic!("each late run was given up");
-}

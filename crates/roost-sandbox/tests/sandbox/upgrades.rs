@@ -77,10 +77,7 @@ async fn an_internal_argument_of_any_json_is_listed_unless_it_is_retired_and_sti
     let [without, with] = ["", "note: t.json()"].map(|args| {
         hall(&format!(r#"lapse = write({{ args: {{ {args} }}, allow: "internal" }}, () => {{}});"#))
     });
-    let cluster = Cluster::start_upgrading().await;
-    cluster.deploy(&with, &[]).await.unwrap();
-    assert!(!app_of(&cluster).await.to_string().contains(ARGUMENT), "0.3.0 would not record it");
-    cluster.run(&["finish-upgrade"]).await.unwrap();
+    let cluster = Cluster::start(&[]).await;
     let is_waited_for = async || cluster.deploy(&without, &[]).await.unwrap().contains(ARGUMENT);
     for _ in 0..2 {
         cluster.deploy(&with, &[]).await.unwrap();
@@ -111,54 +108,6 @@ async fn a_rollback_that_goes_too_far_can_be_undone() {
     }
     cluster.run(&["rollback"]).await.unwrap();
     assert_eq!(live().await, ids[1]);
-    cluster.stop().await;
-}
-
-#[tokio::test]
-async fn an_admitted_trial_with_other_words_in_a_key_can_be_promoted_and_rolled_back() {
-    let [few, more, other] = ["", ", 'vip'", ", 'box'"]
-        .map(|word| hall(&format!("sold = table(t.enum('floor'{word}), t.int());")));
-    let cluster = Cluster::start_upgrading().await;
-    // No release that runs has the table when the word is added, so nothing compares the two.
-    for source in [&few, &hall(""), &more] {
-        cluster.deploy(source, &[]).await.unwrap();
-    }
-    let app = app_of(&cluster).await;
-    let trial = json!({"deploy": {
-        "after": app["deploy"], "bundle": app["earlier"][0], "percent": 5, "is_rollback": true,
-    }});
-    let path = "/v1/admin/apps/default/change";
-    cluster.client.request::<Value>(Method::PUT, path, &trial).await.unwrap();
-
-    let refusal = cluster.deploy(&other, &[]).await.unwrap_err();
-    assert!(refusal.contains("in its keys"), "{refusal}");
-    cluster.deploy(&few, &[]).await.unwrap();
-    cluster.run(&["rollback"]).await.unwrap();
-    assert_eq!(app_of(&cluster).await["live"], app["live"]);
-    cluster.stop().await;
-}
-
-#[tokio::test]
-async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
-    let [whole, any] = ["int", "number"].map(|price| {
-        hall(&format!(
-            "prices = table(t.string(), t.number());
-            put = write({{ args: {{ price: t.{price}() }} }}, (it) => this.prices.set('a', it.price));"
-        ))
-    });
-    let cluster = Cluster::start_upgrading().await;
-    cluster.deploy(&whole, &[]).await.unwrap();
-    cluster.client.object("hall", "h").call::<Value>("put", &json!({"price": 5})).await.unwrap();
-    cluster.run(&["retire", "hall.put()"]).await.unwrap();
-    cluster.deploy(&any, &[]).await.unwrap();
-    cluster.run(&["finish-upgrade"]).await.unwrap();
-    cluster.run(&["rollback"]).await.unwrap();
-    let app = app_of(&cluster).await;
-    assert!(!app.to_string().contains("in its keys"), "0.3.0 would not know these builds: {app}");
-
-    let (file, restored) = (export(&cluster).await, Cluster::start(&[]).await);
-    restored.run(&["import", &file]).await.unwrap();
-    restored.stop().await;
     cluster.stop().await;
 }
 

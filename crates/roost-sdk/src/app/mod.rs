@@ -439,8 +439,7 @@ fn run_turn(
         }
         _ => false,
     };
-    // A node of 0.3.0 would give other marks for the entries of a named branch.
-    draft.version.set(Some(invocation.version).filter(|_| !invocation.rows.may_be_read_by_0_3()));
+    draft.version.set(Some(invocation.version));
     let EncodedResult { json: result, ending } = match method.kind {
         MethodKind::Plain => run_method(name, method, invocation, &draft)?,
         _ => run_special((name, class), method, invocation, &draft, gaps)?,

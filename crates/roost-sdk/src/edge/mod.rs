@@ -171,20 +171,9 @@ impl Edge {
         }
     }
 
-    /// As [`Turn::is_upgrade_finished`](crate::Turn::is_upgrade_finished).
-    #[deprecated(note = "always true; for a change that ships with 0.3, use `is_upgraded_to_0_3`")]
-    pub fn is_upgrade_finished(&self) -> bool {
-        true
-    }
-
-    /// As [`Turn::is_upgraded_to_0_3`](crate::Turn::is_upgraded_to_0_3).
-    pub fn is_upgraded_to_0_3(&self) -> bool {
-        !self.objects.gaps().is_upgrading
-    }
-
-    /// As [`Turn::is_upgraded_to_0_4`](crate::Turn::is_upgraded_to_0_4).
-    pub fn is_upgraded_to_0_4(&self) -> bool {
-        !self.objects.gaps().may_run_0_3
+    /// As [`Turn::is_upgraded_to`](crate::Turn::is_upgraded_to).
+    pub fn is_upgraded_to(&self, major: u16, minor: u16) -> bool {
+        self.objects.gaps().is_upgraded_to(major, minor)
     }
 
     pub fn mint_id(&self) -> String {

@@ -86,7 +86,7 @@ impl Description {
         digest(&self.without_untyped_arguments().without_restrictions())
     }
 
-    /// For a record that nodes of 0.3.0 keep too.
+    /// As 0.3.0 recorded it.
     pub fn without_restrictions(mut self) -> Self {
         self.details.restrictions = Restrictions::default();
         self
@@ -98,7 +98,7 @@ impl Description {
     }
 
     /// A record of 0.3.0 has no place for those.
-    pub fn without_untyped_arguments(&self) -> Self {
+    fn without_untyped_arguments(&self) -> Self {
         let mut build = self.clone();
         build.details.untyped_arguments.clear();
         build
@@ -338,15 +338,6 @@ impl DetailRecord {
         problems.extend(recorded.rows_endangered_by(built, retired));
         problems.extend(recorded.nones_lost_by(built, retired));
         problems
-    }
-
-    /// A sentence for each member that was surely written, and that the build would drop.
-    pub fn surely_dropped_by(
-        &self,
-        build: &Description,
-        retired: &BTreeSet<String>,
-    ) -> Vec<String> {
-        self.all.members_dropped_by(&build.details, false, retired)
     }
 
     /// A sentence for each member or key that the builds of `later` would lose.

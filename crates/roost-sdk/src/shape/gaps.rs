@@ -23,10 +23,8 @@ const MAX_UNRECORDED: usize = 16;
 /// The default is that of a build which lacks nothing.
 #[derive(Debug, Default)]
 pub struct Gaps {
-    /// Whether nodes may still run Roost 0.2, or go back to it.
+    /// Whether nodes may still run Roost's last release, or go back to it.
     pub is_upgrading: bool,
-    /// The same for Roost 0.3.
-    pub may_run_0_3: bool,
     pub(super) missing: Vec<String>,
     pub(super) missing_work: BTreeSet<String>,
     pub(super) retired: BTreeSet<String>,
@@ -70,6 +68,13 @@ pub(super) struct NewerArguments {
 }
 
 impl Gaps {
+    /// See [`Turn::is_upgraded_to`](crate::Turn::is_upgraded_to).
+    pub(crate) fn is_upgraded_to(&self, major: u16, minor: u16) -> bool {
+        let own = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR")]
+            .map(|it| it.parse::<u16>().expect("Cargo has checked the version"));
+        [major, minor] < own || [major, minor] == own && !self.is_upgrading
+    }
+
     /// What other builds can run and this one cannot, such as `class hall` or `schema 2 of cart`.
     pub fn missing(&self) -> Vec<String> {
         let unrecorded = Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));

@@ -142,11 +142,6 @@ impl ShapeRecord {
         Misfit::of(details.flat_map(|it| it.objections_to_proposed(build, &self.retired)))
     }
 
-    /// As much of that as a record can tell before it has any restrictions.
-    pub fn check_restrictions_in_upgrade(&self, build: &Description) -> Result<(), Misfit> {
-        Misfit::of(self.details.iter().flat_map(|it| it.surely_dropped_by(build, &self.retired)))
-    }
-
     /// Fails if the builds here would lose an export's members or keys. As with
     /// [`Self::check_proposed`], [`Self::import`] must still take that in.
     pub fn check_proposed_import(&self, exported: &Self) -> Result<(), Misfit> {

@@ -23,7 +23,7 @@ pub struct Draft {
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
     broadcast_bytes: Cell<usize>,
-    /// The object's, if lists may name their branches by it. A migration does not see it, since it must
+    /// The object's, by which lists name their branches. A migration does not see it, since it must
     /// give the same rows whenever it runs.
     pub(crate) version: Cell<Option<u64>>,
     /// Since this was last cleared.

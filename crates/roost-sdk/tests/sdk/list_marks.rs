@@ -24,7 +24,6 @@ impl Wall {
 struct StoredWall {
     rows: BTreeMap<Bytes, Bytes>,
     restored_from: Option<u64>,
-    is_upgrading: bool,
 }
 
 impl Rows for StoredWall {
@@ -34,10 +33,6 @@ impl Rows for StoredWall {
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         Rows::scan(&self.rows, range, direction, limit)
-    }
-
-    fn may_be_read_by_0_3(&self) -> bool {
-        self.is_upgrading
     }
 
     fn restored_from(&self) -> Option<u64> {
@@ -70,21 +65,12 @@ fn a_restore_keeps_the_marks_of_its_entries_and_gives_equal_later_ones_others() 
 }
 
 #[test]
-fn an_entry_from_before_the_upgrade_was_finished_keeps_the_mark_that_the_last_release_gives_it() {
+fn an_entry_of_0_3_keeps_the_mark_that_it_had_there() {
     let released = xxhash_rust::xxh3::xxh3_64(b"true") as u32;
-    let mut wall = StoredWall { is_upgrading: true, ..StoredWall::default() };
-    assert_eq!(wall.like_at(0), [released]);
-    wall.is_upgrading = false;
+    let mut wall = StoredWall::default();
+    wall.like_at(0);
+    wall.rows.retain(|key, _| !key.starts_with(roost_sdk::guest::BRANCHES_FIELD.as_bytes()));
     assert_eq!(wall.like_at(1)[0], released);
-}
-
-// 0.3.0 serves the same list meanwhile, and would give other marks for the same entries.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_equal_entry_of_a_new_list_has_another_mark_before_the_upgrade_is_finished() {
-    let new_wall = || StoredWall { is_upgrading: true, ..StoredWall::default() };
-    let (deleted, new) = (new_wall().like_at(0), new_wall().like_at(2));
-    assert!(deleted != new, "KNOWN BUG: the mark is a hash of the value alone");
 }
 
 // Such a recovery leaves the rows and the version from before the lost write.

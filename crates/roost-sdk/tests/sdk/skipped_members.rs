@@ -55,12 +55,9 @@ fn record_of_0_3(build: &App) -> ShapeRecord {
 }
 
 #[test]
-fn a_record_of_0_3_refuses_the_change_but_not_a_build_that_had_made_it() {
+fn a_record_of_0_3_takes_in_what_its_running_build_skips() {
     let build = skipping::app().description();
-    assert!(record_of_0_3(&writing::app()).check_restrictions_in_upgrade(&build).is_err());
-
     let mut record = record_of_0_3(&skipping::app());
-    assert_eq!(record.check_restrictions_in_upgrade(&build), Ok(()));
     assert!(!record.has_restrictions_of(&build));
     record.add_running(&build);
     assert!(record.has_restrictions_of(&build));

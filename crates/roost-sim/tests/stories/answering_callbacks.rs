@@ -164,14 +164,3 @@ fn the_caller_of_a_discarded_callback_is_told_that_the_outcome_is_unknown() {
         assert_eq!(answer, Err((Problem::CallbackDropped, Outcome::Unknown)));
     }
 }
-
-#[test]
-fn it_changes_nothing_until_the_upgrade_is_finished() {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5, 5]));
-    let unkeyed = Request { key: None, ..ann_pays_bob() };
-    assert_eq!(problem(&mut sim, unkeyed), (Problem::OldBuild, Outcome::NotApplied));
-    assert_eq!(sim.statement(ANN).unwrap().0, 0);
-    sim.put_new_wire_version_in_force();
-    sim.run_for(secs(5));
-    assert_paid(&mut sim, ann_pays_bob());
-}

@@ -1,10 +1,10 @@
 //! Events reach the nodes that listen, need no disk, and show nothing that is not durable.
 
 use roost_core::ids::{NodeId, ObjectKey};
-use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
+use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_core::wire::broadcast::{LastBatch, renewer};
 use roost_sdk::runtime::Call;
-use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
+use roost_sim::{Seed, Sim, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, read, rows_anywhere, write, write_request};
@@ -81,14 +81,6 @@ fn listeners_are_told_to_ask_again_after_a_move_and_a_handover() {
     sim.drain(sim.node("nyc3"));
     sim.run_for(secs(1));
     assert_eq!(batches(&mut sim), [(listener, 0)]);
-}
-
-#[test]
-fn nobody_listens_until_the_upgrade_is_finished() {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
-    let topic = Operation::Read(Call { method: "typing".into(), args: "{}".into() });
-    let refused = sim.request(sim.node("nyc2"), plain_request(&chat(), topic)).unwrap().answer;
-    assert_eq!(refused.unwrap_err().0, Problem::OldBuild);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use roost_core::request::{IdempotencyKey, Problem, Request};
 use roost_sdk::runtime::Caller;
 use roost_sdk::{App, Cell, Json, State, class};
-use roost_sim::{Call, Seed, Sim, metros, ms, secs};
+use roost_sim::{Call, Sim, ms, secs};
 use serde_json::json;
 
 use crate::raw::{answer, confine_to_nyc, write_request};
@@ -60,27 +60,24 @@ fn a_watch_that_an_old_owner_first_answered_gets_the_new_builds_answer() {
 /// One watch asks for both, so the other must learn from that one's answer to ask for itself.
 #[test]
 fn watches_with_no_copy_ask_again_as_soon_as_another_build_owns_their_object() {
-    let (upgraded, register, _) = cluster_with_register();
-    let upgrading = Sim::before_finish_upgrade(Seed(7), &metros(&[5, 5]));
-    for (mut sim, within) in [(upgraded, secs(1)), (upgrading, secs(3))] {
-        let (near, far) = (sim.node("nyc1"), sim.node("lon3"));
-        sim.call(near, &register, Call::Put { value: 1 });
-        confine_to_nyc(&mut sim, &register.key);
-        sim.install(App::new().with_class::<Register>());
-        let owner = sim.owner(&register.key).unwrap();
-        for node in sim.others(&[owner]) {
-            sim.restart(node);
-            sim.wait_until_healthy();
-        }
-        let watches = [(); 2].map(|()| sim.watch(far, &register, Call::Get));
-        let all_show = |sim: &Sim, value| watches.iter().all(|&it| sim.watched(it) == holds(value));
-        assert!(sim.run_until(secs(5), |sim| all_show(sim, 1)));
-        assert!(!sim.run_until(secs(11), |sim| watches.iter().any(|&it| sim.is_stalled(it))));
-
-        sim.restart(owner);
-        sim.call(far, &register, Call::Get);
-        assert!(sim.run_until(within, |sim| all_show(sim, 700)));
+    let (mut sim, register, _) = cluster_with_register();
+    let (near, far) = (sim.node("nyc1"), sim.node("lon3"));
+    sim.call(near, &register, Call::Put { value: 1 });
+    confine_to_nyc(&mut sim, &register.key);
+    sim.install(App::new().with_class::<Register>());
+    let owner = sim.owner(&register.key).unwrap();
+    for node in sim.others(&[owner]) {
+        sim.restart(node);
+        sim.wait_until_healthy();
     }
+    let watches = [(); 2].map(|()| sim.watch(far, &register, Call::Get));
+    let all_show = |sim: &Sim, value| watches.iter().all(|&it| sim.watched(it) == holds(value));
+    assert!(sim.run_until(secs(5), |sim| all_show(sim, 1)));
+    assert!(!sim.run_until(secs(11), |sim| watches.iter().any(|&it| sim.is_stalled(it))));
+
+    sim.restart(owner);
+    sim.call(far, &register, Call::Get);
+    assert!(sim.run_until(secs(1), |sim| all_show(sim, 700)));
 }
 
 mod unordered {

@@ -1,7 +1,7 @@
 //! An entry that takes seconds to cross a link costs no lease.
 
 use roost_sdk::{App, Class, List, State, Turn, class};
-use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
+use roost_sim::{Sim, ms, object_key, secs};
 use serde_json::json;
 
 use crate::known_bugs::setup::{cluster, put_off_checkpoints};
@@ -65,15 +65,6 @@ fn a_timers_large_turn_does_not_depose_leader_after_leader_on_narrow_links() {
     assert_eq!(late_elections_for_a_report_in(35), 0);
     let elections = late_elections_for_a_report_in(1);
     assert!(elections == 0, "no heartbeat passes the entry: {elections} elections");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_nor_does_it_before_finish_upgrade() {
-    let cluster = || Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
-    assert_eq!(late_elections(cluster(), 35), 0);
-    let elections = late_elections(cluster(), 1);
-    assert!(elections == 0, "KNOWN BUG: wire 6 sends the entry whole: {elections} elections");
 }
 
 /// A busy object writes and answers megabytes over links of 50 Mbit/s. For a second, those bytes fill buffers

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::raw::{answer, inspect, read, write, write_request};
 use crate::restart_in_turn;
-use crate::restored_shops::{Way, run_as_before_finish_upgrade};
+use crate::restored_shops::Way;
 
 pub fn hall() -> ObjectKey {
     object_key("seatmap", "gig")
@@ -216,9 +216,7 @@ fn a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_fir
 
 #[test]
 fn a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
-    for way in Way::audited() {
-        assert_eq!(charges_after_two_restores(false, way), 1);
-    }
+    assert_eq!(charges_after_two_restores(false, Way::Listed), 1);
 }
 
 #[test]
@@ -250,28 +248,8 @@ fn known_bug_one_file_that_is_restored_twice_charges_once_though_it_is_resumed_w
 }
 
 #[test]
-fn a_restored_hall_holds_its_orders_though_its_file_or_its_cluster_is_from_before_finish_upgrade() {
-    for is_still_upgrading in [false, true] {
-        let mut sim = Way::Upgrading { can_list: false }.open_sale(1);
-        let backup = sim.export();
-        for charges in 0..2 {
-            sim = restore(sim, &backup);
-            if is_still_upgrading {
-                run_as_before_finish_upgrade(&mut sim);
-            }
-            check_out(&mut sim);
-            assert_held(&mut sim, "charges_unlisted");
-            assert_eq!(sim.payments().charges(order().id()), charges);
-            sim.let_charges_be_listed(true);
-            assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-            sim.let_charges_be_listed(false);
-        }
-    }
-}
-
-#[test]
 fn a_hall_that_release_0_3_restored_goes_on_selling_until_its_next_restore() {
-    let mut sim = Way::Upgrading { can_list: false }.open_sale(1);
+    let mut sim = open_sale();
     let backup = sim.export();
     let mut sim = restore(sim, &backup);
     sim.install_shop_restored_by_0_3();
@@ -354,16 +332,6 @@ fn a_checkout_that_is_repeated_in_a_short_outage_is_paid_for_once() {
 }
 
 #[test]
-fn before_the_upgrade_is_finished_a_hall_that_is_made_anew_refunds_a_repeated_order_unasked() {
-    let mut sim = sell_and_lose_the_hall();
-    Way::Upgrading { can_list: true }.reopen(&mut sim);
-    admit_and_hold(&mut sim);
-    sim.let_charges_be_listed(true);
-    check_out_in_a_short_outage(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-}
-
-#[test]
 fn a_hall_that_is_made_anew_holds_its_orders_while_its_server_says_that_it_cannot_list() {
     let mut sim = repeat_in_a_hall_that_the_export_lacks(false);
     let (gateway, other) = (sim.node("nyc4"), object_key("seatmap", "opera"));
@@ -371,35 +339,6 @@ fn a_hall_that_is_made_anew_holds_its_orders_while_its_server_says_that_it_canno
     assert_held(&mut sim, "charges_unlisted");
     sim.let_charges_be_listed(true);
     assert_held_and_claim_the_sale(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hall_that_is_made_anew_before_finish_upgrade_charges_once_with_no_list() {
-    let mut sim = sell_and_lose_the_hall();
-    run_as_before_finish_upgrade(&mut sim);
-    admit_and_hold(&mut sim);
-    check_out(&mut sim);
-    sim.run_for(secs(70));
-    let charges = sim.payments().standing_charges(order().id());
-    assert!((1..=2).contains(&charges));
-    assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
-}
-
-#[test]
-fn an_order_that_was_never_held_gets_its_refund_though_the_upgrade_is_finished_meanwhile() {
-    let mut sim = sell_and_lose_the_hall();
-    run_as_before_finish_upgrade(&mut sim);
-    admit_and_hold(&mut sim);
-    sim.let_charges_be_listed(true);
-    sim.set_hazards(Hazards { failed_effect: 1.0, effect_time: Some(ms(5)), ..Hazards::default() });
-    check_out(&mut sim);
-    sim.run_for(secs(1));
-    sim.install(larkspur::app());
-    sim.nodes().for_each(|id| sim.restart(id));
-    sim.heal();
-    sim.run_for(secs(120));
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
@@ -605,10 +544,8 @@ fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_boug
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used() {
-    for way in Way::audited() {
-        let (seats, charges) = repeat_an_order_whose_id_was_used(3, way);
-        assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
-    }
+    let (seats, charges) = repeat_an_order_whose_id_was_used(3, Way::Listed);
+    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
 }
 
 // Each cluster is restored from one file, and has an order of the same id and seats.

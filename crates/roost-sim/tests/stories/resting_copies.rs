@@ -4,7 +4,7 @@ use roost_core::bugs::Bug;
 use roost_core::ids::NodeId;
 use roost_core::io::ClientId;
 use roost_core::request::{Operation, Placement};
-use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, metros, ms, plain_request, secs};
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, ms, plain_request, secs};
 
 use crate::regions::{assert_region_holds, copies, holder, london_reads, metro, shared_registers};
 use crate::{holds, put};
@@ -74,13 +74,6 @@ fn resting_watches_follow_a_move_and_a_delete_and_stall_in_time() {
     sim.heal();
     assert!(sim.run_until(secs(10), |sim| stalled(sim) == 0));
     sim.finish();
-}
-
-#[test]
-fn nothing_rests_while_a_leader_may_be_of_the_last_release() {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
-    let (node, _) = idle_watches(&mut sim, 5);
-    assert_eq!(resting(&sim, node).0, 0);
 }
 
 #[cfg(debug_assertions)]

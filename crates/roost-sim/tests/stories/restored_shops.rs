@@ -13,30 +13,18 @@ pub enum Way {
     EmptyList,
     /// The server cannot list, and the operator resumes the hall without refunding anything.
     Resumed,
-    /// Before `finish-upgrade`. The operator resumes the hall only if the server cannot list.
-    Upgrading { can_list: bool },
     /// The server cannot list, and no operator acts, since such a hall holds no order.
     ByRelease0_3,
 }
 
 impl Way {
     pub fn all() -> impl Iterator<Item = Self> {
-        let [with_list, without] = [true, false].map(|can_list| Self::Upgrading { can_list });
-        let ways =
-            [Self::Listed, Self::EmptyList, Self::Resumed, with_list, without, Self::ByRelease0_3];
+        let ways = [Self::Listed, Self::EmptyList, Self::Resumed, Self::ByRelease0_3];
         ways.into_iter().inspect(|way| println!("{way:?}"))
-    }
-
-    /// Those in which an audit finds the lost charges.
-    pub fn audited() -> impl Iterator<Item = Self> {
-        Self::all().filter(|way| matches!(way, Self::Listed | Self::Upgrading { can_list: true }))
     }
 
     pub fn open_sale(self, seats: u64) -> Sim {
         let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-        if let Self::Upgrading { .. } | Self::ByRelease0_3 = self {
-            run_as_before_finish_upgrade(&mut sim);
-        }
         admit_and_hold_among(&mut sim, seats);
         sim
     }
@@ -60,18 +48,6 @@ impl Way {
                 restart_in_turn(sim);
                 sim.let_charges_be_listed(false);
             }
-            Self::Upgrading { can_list } => {
-                run_as_before_finish_upgrade(sim);
-                sim.let_charges_be_listed(can_list);
-                if !can_list {
-                    resume_payments(sim);
-                }
-            }
         }
     }
-}
-
-pub fn run_as_before_finish_upgrade(sim: &mut Sim) {
-    sim.install_upgrading_shop();
-    restart_in_turn(sim);
 }

@@ -176,9 +176,7 @@ fn an_upgraded_cluster_hands_every_slot_and_its_own_objects_to_wide_shards() {
     let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5, 5, 5]));
     let (home, own) = (sim.node("sin1"), own_object("register"));
     let cold = cold_objects(&mut sim, home);
-    assert!(sim.try_widen() && sim.map().wide_shards().is_empty(), "the last release may return");
 
-    sim.put_new_wire_version_in_force();
     let began = sim.now();
     while !sim.try_widen() || sim.total(|it| it.slot_moves) < 2 * 1024 * 240 {
         assert!(sim.now() - began < secs(180), "{} slots", sim.total(|it| it.slot_moves) / 2);

@@ -379,15 +379,6 @@ fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
     assert_eq!(sim.core(quiet).unwrap().context().counters.held, 0);
 }
 
-#[test]
-fn before_an_upgrade_is_finished_no_shard_says_that_it_is_behind() {
-    let mut bed = Bed::of(Sim::before_finish_upgrade(Seed(7), &metros(&[5])));
-    let flood = bed.stream("nyc1", 10, 3 * CAPACITY);
-    let [flood] = bed.run(secs(2), [&flood]).map(|it| bed.tally(it));
-    assert!(flood.answered > CAPACITY && flood.unavailable == 0, "{flood:?}");
-    assert_eq!(bed.sim.total(|counters| counters.held), 0);
-}
-
 impl Bed {
     fn leaders(&self, stream: &Stream) -> Vec<NodeId> {
         let mut leaders = Vec::from_iter(stream.objects.iter().filter_map(|it| self.sim.owner(it)));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Slot, Topology, TopologySite, Waiver};
+use crate::codec::OLDEST_WIRE_VERSION;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
 
 /// A shard's members, each in its own site.
@@ -23,6 +24,9 @@ pub struct ClusterMap {
     /// Every node speaks it. Nothing that a later version adds may be sent or stored. Only rises.
     #[serde(default = "first_recorded_wire_version")]
     pub wire_version: u16,
+    /// The version from which `roost upgrade-folder` skipped to that one, until a change raises it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skipped_from: Option<u16>,
     pub sites: Vec<SiteInfo>,
     pub nodes: Vec<NodeInfo>,
     pub shards: Vec<ShardInfo>,
@@ -110,22 +114,30 @@ pub struct ShardInfo {
 }
 
 impl ClusterMap {
-    /// Whether every node has 0.3.0 or later, for good. Until then, nodes send and store only what
-    /// 0.2.0 reads: wire version 5, disk format 4, configuration format 3 and backup format 3.
-    pub fn wire_6_in_force(&self) -> bool {
-        self.wire_version >= 6
-    }
-
-    /// Whether every node has 0.4.0 or later, for good. Until then, nodes send and store only what
-    /// 0.3.0 reads.
-    pub fn wire_7_in_force(&self) -> bool {
-        self.wire_version >= 7
-    }
-
     /// Whether every node has this release, for good. Until then, nodes send and store only what
     /// 0.4.0 reads and applies in the same way.
     pub fn wire_8_in_force(&self) -> bool {
         self.wire_version >= 8
+    }
+
+    /// The version whose rules apply the next recorded change. A skip leaves it alone, since one folder
+    /// may have applied a change before its skip, and another will after it.
+    pub fn recorded_wire_version(&self) -> u16 {
+        self.skipped_from.unwrap_or(self.wire_version)
+    }
+
+    /// For a stopped node of a cluster that is too old to agree on this as a change.
+    pub fn skip_to_oldest_wire_version(&mut self) {
+        if self.wire_version < OLDEST_WIRE_VERSION {
+            self.skipped_from =
+                Some(std::mem::replace(&mut self.wire_version, OLDEST_WIRE_VERSION));
+        }
+    }
+
+    pub(super) fn raise_wire_version(&mut self, to: u16) {
+        let recorded = self.recorded_wire_version().max(to);
+        self.wire_version = self.wire_version.max(to);
+        self.skipped_from = Some(recorded).filter(|&it| it < self.wire_version);
     }
 
     pub fn site(&self, site: SiteId) -> &SiteInfo {

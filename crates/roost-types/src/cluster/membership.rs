@@ -78,6 +78,7 @@ impl ClusterMap {
         let mut map = Self {
             version: 1,
             wire_version: WIRE_VERSION,
+            skipped_from: None,
             sites: Vec::new(),
             nodes: Vec::new(),
             shards: Vec::new(),
@@ -116,7 +117,7 @@ impl ClusterMap {
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
             MapChange::UseRelays => self.find_all_paths(),
-            &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
+            &MapChange::RaiseWireVersion(to) => self.raise_wire_version(to),
             MapChange::Refound { node, absent } => self.refound(*node, absent)?,
             MapChange::AddWideShards(plan) => self.add_wide_shards(plan)?,
             &MapChange::EnlistWideShard(shard) => self.enlist_wide_shard(shard)?,

@@ -133,7 +133,7 @@ impl ClusterMap {
     /// is quickest, on average over all callers, get a wide shard on each node. Later ones go to the
     /// quickest nodes that have none.
     pub fn plan_wide_shards(&self, absent: &[NodeId]) -> Option<Vec<Vec<NodeId>>> {
-        if !self.wire_6_in_force() || !self.has_too_few_wide_shards() {
+        if !self.has_too_few_wide_shards() {
             return None;
         }
         let sites = Vec::from_iter(self.site_ids().filter(|&it| !self.site(it).nodes.is_empty()));
@@ -192,8 +192,7 @@ impl ClusterMap {
         // Two nodes may propose the same step, and the second must not pass for the next one.
         let is_new = |founders: &Vec<NodeId>| !self.anchors_a_wide_shard(founders[0]);
         let is_doubling = !self.wide_shards.is_empty();
-        if !self.wire_6_in_force()
-            || !plan.iter().all(|founders| fits(founders) && is_new(founders))
+        if !plan.iter().all(|founders| fits(founders) && is_new(founders))
             || is_doubling && plan.len() != self.wide_shards.len()
         {
             return Err(MembershipError::Misfit);

@@ -98,7 +98,6 @@ fn plan_of(remote: &Remote, args: &StartArgs) -> Result<BackupPlan> {
 }
 
 async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
-    ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
     let (plan, StartArgs { store, keys, .. }) = (plan_of(&remote, &args)?, args);
     check_confinements(&remote, &plan.sites()).await?;
     let (key_file, keep, others) = (keys.file(remote.dir())?, plan.keep, plan.others.clone());

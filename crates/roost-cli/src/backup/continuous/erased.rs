@@ -25,16 +25,13 @@ pub async fn note(
     file: String,
     version: Version,
 ) -> Result<()> {
-    if !remote.config.map.wire_7_in_force() {
-        return Ok(());
-    }
     let note = ErasureNote { file, digest: digest(&remote.config.id, object), version: version.0 };
     Ok(remote.client()?.request(Method::PUT, "/v1/admin/backup/erasure", &note).await?)
 }
 
 pub async fn notes(remote: &Remote) -> Result<Vec<ErasureNote>> {
     let (client, mut notes) = (remote.client()?, Vec::new());
-    let mut has_more = remote.config.map.wire_7_in_force();
+    let mut has_more = true;
     while has_more {
         let (path, after) = ("/v1/admin/backup/erasures-after", notes.len());
         let page = client.request::<Vec<ErasureNote>>(Method::PUT, path, &after).await;
@@ -75,9 +72,8 @@ impl ErasedIds {
             true => briefly(notes(remote)).await.ok(),
             false => Some(notes(remote).await?),
         };
-        let has_notes = notes.is_some() && config.map.wire_7_in_force();
         let last_store = briefly(keys.reader(&plan.store, remote.dir())).await;
-        if let (Err(why), false) = (&last_store, has_notes) {
+        if let (Err(why), None) = (&last_store, &notes) {
             let reason = format!(
                 "the file may have erased ids' stored answers, since the erasures in {} cannot be \
                  read: {why:#}",

@@ -14,11 +14,10 @@ mod whole;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use roost_client::Target;
 
 use super::put_back;
-use crate::remote::Remote;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,15 +62,4 @@ pub async fn run(args: Args) -> Result<()> {
         false => only::import(&args).await,
         true => whole::import(&args).await,
     }
-}
-
-/// A node of release 0.2.0 can neither replace an object's data nor say whether an id has work.
-async fn connect(target: &Target) -> Result<Remote> {
-    let remote = Remote::connect_agreed(target.clone()).await?;
-    ensure!(
-        remote.config.map.wire_6_in_force(),
-        "nothing was imported: this cluster has yet to finish its upgrade. Run `roost \
-         finish-upgrade` first, or import into a cluster that this release has founded"
-    );
-    Ok(remote)
 }

@@ -12,6 +12,7 @@ use super::Args;
 use crate::backup::format::{Header, Reader};
 use crate::backup::open_input;
 use crate::backup::put_back::{PastObject, PutBack, Source};
+use crate::remote::Remote;
 
 pub async fn import(args: &Args) -> Result<()> {
     let tenant = args.tenant.as_deref().unwrap_or(DEFAULT_TENANT);
@@ -29,7 +30,8 @@ pub async fn import(args: &Args) -> Result<()> {
     let Header { began, shapes, mut apps, .. } = read(args, &mut objects)
         .with_context(|| format!("cannot import {}", args.file.display()))?;
 
-    let (mut remote, mut prepared) = (super::connect(&args.target).await?, Vec::new());
+    let (mut remote, mut prepared) =
+        (Remote::connect_agreed(args.target.clone()).await?, Vec::new());
     let options = crate::backup::apps::retire_in(&mut apps, &args.options);
     for (name, object) in objects {
         let app = apps.get(&name.tenant).filter(|it| it.has_class(&name.class));

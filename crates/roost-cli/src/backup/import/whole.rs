@@ -48,7 +48,7 @@ pub async fn import(args: &Args) -> Result<()> {
     };
     let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
     let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
-    let mut remote = super::connect(&args.target).await?;
+    let mut remote = Remote::connect_agreed(args.target.clone()).await?;
     let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
     // Such an app is needed only to read the objects that its tenant has left behind.
     header

@@ -3,12 +3,12 @@
 mod box_office;
 mod crashes;
 mod deploys;
-mod earlier_releases;
 mod failed_work;
+mod last_release;
+mod next_release;
 mod older_exports;
 mod queued_sale;
 mod released_data;
-mod releases;
 mod retirements;
 mod shop;
 mod skipped_members;

@@ -12,9 +12,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::earlier_releases::{
-    Release, V0_2, V0_3, assert_all_was_understood, assert_sold, finish_upgrade,
-};
+use super::last_release::{assert_all_was_understood, assert_sold, finish_upgrade};
 use super::retirements;
 use crate::harness::{Cluster, NYC, call, copy_folder, read, until};
 
@@ -94,11 +92,10 @@ async fn assert_is_whole(cluster: &Cluster) {
     assert_all_was_understood(cluster);
 }
 
-/// `rolls_from` is `None` if the folders are too old for a rolling upgrade.
-async fn open_folders(release: &str, rolls_from: Option<Release>) {
+async fn open_folders(release: &str, can_roll: bool) {
     let recorded = unpack(release);
     let mut cluster = with_folders_of(recorded.path()).await;
-    if rolls_from.is_none() {
+    if !can_roll {
         let refusal = cluster.roost(&["upgrade-folder"]).await.error();
         assert!(refusal.contains("add --yes") && !refusal.contains("not checked"), "{refusal}");
         assert!(!refusal.contains("roost retire"), "{refusal}");
@@ -112,7 +109,7 @@ async fn open_folders(release: &str, rolls_from: Option<Release>) {
     assert_is_whole(&cluster).await;
     assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
 
-    finish_upgrade(&cluster, &rolls_from.unwrap_or(V0_2)).await;
+    finish_upgrade(&cluster, if can_roll { 5 } else { 6 }).await;
     cluster.kill(&NYC).await;
     cluster.start(&NYC);
     assert_is_whole(&cluster).await;
@@ -127,11 +124,11 @@ async fn import_export(release: &str) {
 }
 
 macro_rules! releases {
-    ($($module:ident: $archive:literal, rolls_from: $rolls_from:expr;)*) => {$(
+    ($($module:ident: $archive:literal, can_roll: $can_roll:expr;)*) => {$(
         mod $module {
             #[tokio::test]
             async fn its_folders_open_whole() {
-                super::open_folders($archive, $rolls_from).await;
+                super::open_folders($archive, $can_roll).await;
             }
 
             #[tokio::test]
@@ -143,12 +140,14 @@ macro_rules! releases {
 }
 
 releases! {
-    disk_format_1: "059df00", rolls_from: None;
-    disk_format_2: "e6eafbd", rolls_from: None;
-    disk_format_3: "d031bd6", rolls_from: None;
-    unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", rolls_from: None;
-    disk_format_4: "7224fecd", rolls_from: Some(super::V0_2);
-    disk_format_5: "292d6b5f", rolls_from: Some(super::V0_3);
+    disk_format_1: "059df00", can_roll: false;
+    disk_format_2: "e6eafbd", can_roll: false;
+    disk_format_3: "d031bd6", can_roll: false;
+    unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", can_roll: false;
+    disk_format_4: "7224fecd", can_roll: false;
+    disk_format_5: "292d6b5f", can_roll: false;
+    unfinished_upgrade_to_0_4: "292d6b5f-then-75bce239", can_roll: false;
+    disk_format_6: "75bce239", can_roll: true;
 }
 
 #[tokio::test]
@@ -195,8 +194,8 @@ async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
 
 // A node that lacks anything makes its cluster unhealthy, during the upgrade and after going back.
 #[test]
-fn the_shop_of_0_3_0_lacks_nothing_beside_todays_and_may_follow_it() {
-    let recorded = unpack("292d6b5f");
+fn the_shop_of_the_last_release_lacks_nothing_beside_todays_and_may_follow_it() {
+    let recorded = unpack("75bce239");
     let config = ClusterConfig::load(&recorded.path().join(NYC[0]).join(CONFIG_FILE)).unwrap();
     let released = config.changes_after(0).iter().find_map(|change| match change {
         ConfigChange::RecordDeploy(build) => Some(build),

@@ -115,14 +115,10 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        let described = self.description_for(config);
-        let with_it = config.shapes_with(&described);
+        let with_it = config.shapes_with(&self.description);
         let is_recorded =
             with_it.as_ref() == Ok(record) && (is_current || self.start != Start::OtherBuild);
-        let mut fits = with_it.and_then(|_| record.check_proposed(&described));
-        if !config.map.wire_7_in_force() {
-            fits = fits.and_then(|()| record.check_restrictions_in_upgrade(&self.description));
-        }
+        let fits = with_it.and_then(|_| record.check_proposed(&self.description));
         Some(fits).filter(|fits| is_recorded || fits.is_err())
     }
 
@@ -134,12 +130,6 @@ impl Build {
                 let _ = noted.inspect_err(|why| tracing::warn!(%why, "cannot note the build"));
             }
         }
-    }
-
-    /// As much of the description as all of the cluster's nodes can record.
-    pub fn description_for(&self, config: &ClusterConfig) -> Description {
-        let whole = self.description.clone();
-        if config.map.wire_7_in_force() { whole } else { whole.without_restrictions() }
     }
 
     /// What this build lacks of the others.

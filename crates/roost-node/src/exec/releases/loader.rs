@@ -6,13 +6,11 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
-use roost_config::{Bundle, ClusterConfig, FileHash, NodeFolder, files};
+use roost_config::{Bundle, FileHash, NodeFolder, files};
 use roost_sdk::App;
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +37,6 @@ pub struct Loader {
     /// Oldest first.
     recent: Mutex<Vec<(Bundle, Loading)>>,
     engines: Engines,
-    /// Every app that it has loaded shares this.
-    is_upgrading: Arc<AtomicBool>,
 }
 
 impl Loader {
@@ -49,12 +45,7 @@ impl Loader {
             folder: folder.path_of(FOLDER),
             recent: Mutex::default(),
             engines: Engines::of(folder),
-            is_upgrading: Arc::new(true.into()),
         }
-    }
-
-    pub fn note_upgrade(&self, config: &ClusterConfig) {
-        self.is_upgrading.store(!config.map.wire_7_in_force(), Relaxed);
     }
 
     /// Calls `start` unless the release is loaded or on its way. After a failure the next call tries again.
@@ -74,7 +65,7 @@ impl Loader {
             ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
         }
         let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
-        let app = Arc::new(self.engines.load(bundle, &locate, self.is_upgrading.clone())?);
+        let app = Arc::new(self.engines.load(bundle, &locate)?);
         drop(self.find_or_add(bundle, || std::future::ready(Ok(Arc::clone(&app))).boxed()));
         Ok(app)
     }
@@ -162,12 +153,7 @@ mod engine {
             Self { kept: Mutex::default(), machine_code, fetch: GuardedFetch::of(folder).into() }
         }
 
-        pub fn load(
-            &self,
-            bundle: &Bundle,
-            locate: &Locate<'_>,
-            is_upgrading: Arc<AtomicBool>,
-        ) -> Result<App> {
+        pub fn load(&self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
             let slot = self.slot_of(bundle);
             let sandbox = match &mut *slot.lock() {
                 Some(sandbox) => sandbox.clone(),
@@ -175,7 +161,7 @@ mod engine {
                     empty.insert(Sandbox::compile_from(locate, Some(&self.machine_code))?).clone()
                 }
             };
-            Ok(sandbox.with_upgrade_flag(is_upgrading).load_from(locate, self.fetch.clone())?)
+            Ok(sandbox.load_from(locate, self.fetch.clone())?)
         }
 
         fn slot_of(&self, bundle: &Bundle) -> Slot {
@@ -203,12 +189,7 @@ mod engine {
             Self
         }
 
-        pub fn load(
-            &self,
-            _: &Bundle,
-            _: &dyn Fn(&str) -> PathBuf,
-            _: Arc<AtomicBool>,
-        ) -> Result<App> {
+        pub fn load(&self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
             anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
         }
     }

@@ -84,7 +84,6 @@ impl Releases {
     /// Runs what the configuration says, as far as that is loaded. Returns whether any code has changed.
     /// One caller at a time may call it.
     pub fn switch(&self, config: &ClusterConfig) -> bool {
-        self.loader.note_upgrade(config);
         for name in config.apps.keys() {
             self.tenant(name).cpu.set(config.quota_of(name).cpu_percent);
         }

@@ -129,7 +129,7 @@ pub fn admit(
 ) -> Result<bool, Problem> {
     let read_only = is_read_only(node, object, &call.method);
     match read_only.and_then(|it| authorize(node, object, call, caller).map(|()| it)) {
-        Err(problem) if is_keyed && repeats::may_recall_past(node, &problem, caller) => Ok(true),
+        Err(problem) if is_keyed && repeats::may_recall_past(&problem, caller) => Ok(true),
         checked => checked,
     }
 }
@@ -139,14 +139,12 @@ pub fn require_unblocked(node: &Front, work: &impl Work) -> Result<(), Problem> 
 }
 
 /// Refuses a blocked call at its gateway. One with a key is left to the owner, which may have its
-/// first answer, unless the owner may be of a release that would run it.
+/// first answer.
 fn refuse_if_blocked(node: &Front, request: &Request) -> Result<(), Problem> {
-    let Some(call) = request.operation.call() else { return Ok(()) };
-    match require_unblocked(node, &MethodCall(&request.object, call, &request.caller)) {
-        Err(_) if request.key.is_some() && node.map().wire_6_in_force() => Ok(()),
-        Err(problem) if request.key.is_some() => Err(problem.for_keyed_write()),
-        checked => checked,
-    }
+    let Some(call) = request.operation.call().filter(|_| request.key.is_none()) else {
+        return Ok(());
+    };
+    require_unblocked(node, &MethodCall(&request.object, call, &request.caller))
 }
 
 pub fn idempotency_key(

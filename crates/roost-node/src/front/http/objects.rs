@@ -53,9 +53,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let (is_keyed, caller) = (exchange.head.headers.contains_key(&KEY), &grant.identity.caller);
     let known = match call::is_read_only(&exchange.node, &object, &method) {
-        Err(problem) if is_keyed && repeats::may_recall_past(&exchange.node, &problem, caller) => {
-            None
-        }
+        Err(problem) if is_keyed && repeats::may_recall_past(&problem, caller) => None,
         read_only => Some(read_only?),
     };
     let read_only =

@@ -61,7 +61,7 @@ pub async fn carry_out(node: &Front, place: &Place, order: Request) -> Result<En
 /// No wait could bound a node's absence, so the order fails and names it.
 async fn require_current(node: &Front, mut holders: BTreeSet<NodeId>) -> Result<(), Problem> {
     let config = &node.folder().config();
-    holders.retain(|&it| config.map.wire_7_in_force() && config.admits(it));
+    holders.retain(|&it| config.admits(it));
     let name_if_away = |peer| async move {
         // One lost question should not fail the order.
         let is_current = ids::is_current(&node.control, peer).await

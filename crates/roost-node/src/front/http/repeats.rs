@@ -11,12 +11,11 @@ use crate::reply::Problem;
 
 /// Whether a keyed call goes on in spite of this error, to be refused only if it is no repeat. A
 /// caller who has lost the right to the method reaches no owner.
-pub fn may_recall_past(node: &Front, problem: &Problem, caller: &Caller) -> bool {
-    let has_right = match &*problem.code {
+pub fn may_recall_past(problem: &Problem, caller: &Caller) -> bool {
+    match &*problem.code {
         "no_such_method" => !matches!(caller, Caller::User(_)),
         code => code == "bad_arguments",
-    };
-    has_right && node.map().wire_7_in_force()
+    }
 }
 
 /// For a keyed request whose operation is a read of `call`.
@@ -43,7 +42,7 @@ pub async fn send(node: Front, from: Option<Place>, mut request: Request, call: 
     }
     let is_snapshot =
         today.result.is_ok() && matches!(request.operation, Operation::SnapshotRead { .. });
-    if node.map().wire_7_in_force() && !is_snapshot {
+    if !is_snapshot {
         let first = send(Request { operation: Operation::Recall(call), ..request }).await;
         match &first.result {
             Err(problem) if problem.status == 404 => {}

@@ -36,7 +36,8 @@ impl WireVersions {
         let advice = if version > newest {
             "it needs a later release"
         } else {
-            "stop every node, and run `roost upgrade-folder` on each"
+            "run `roost finish-upgrade` while every node has release 0.4.0, or else stop every node, and run \
+             `roost upgrade-folder` on each"
         };
         ensure!(
             self.speaks(version),
@@ -96,7 +97,7 @@ mod tests {
     #[tokio::test]
     async fn a_peer_with_no_version_in_common_is_refused_with_the_reason() {
         let skipped = refusal(node(4, 4, 4), &node(5, 6, 5).to_bytes()).await.unwrap();
-        assert!(skipped.contains("speaks 5 to 6: stop every node"), "{skipped}");
+        assert!(skipped.contains("speaks 5 to 6: run `roost finish-upgrade`"), "{skipped}");
         let first_release = refusal(node(4, 4, 4), &[2, 0, 40, 0, 0, 0]).await.unwrap();
         assert!(first_release.contains("speaks 2 to 2: it needs a later"), "{first_release}");
     }

@@ -400,7 +400,7 @@ impl Links {
             let healed = Arc::clone(&self.redials.healed);
             tokio::spawn(handshake::dial(self.node.clone(), peer, link.keeps_leases, healed));
         }
-        let due = if link.open().is_some() { link.due(&self.config) } else { link.dial_at };
+        let due = if link.open().is_some() { link.due() } else { link.dial_at };
         self.timers.extend(due.map(|due| (due, peer)));
     }
 

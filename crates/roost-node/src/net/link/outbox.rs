@@ -33,9 +33,9 @@ struct Queue {
 
 impl Queue {
     /// The oldest chunk, or a frame with its next part.
-    fn pop(&mut self, number: u8, may_split: bool) -> Option<(Instant, Vec<u8>)> {
+    fn pop(&mut self, number: u8) -> Option<(Instant, Vec<u8>)> {
         let (sent, chunk) = self.chunks.front()?;
-        if !(may_split && is_one_large_frame(chunk)) {
+        if !is_one_large_frame(chunk) {
             return self.pop_whole();
         }
         let (start, end) = (self.sent_bytes, chunk.len().min(self.sent_bytes + CHUNK_BYTES));
@@ -84,17 +84,12 @@ impl Outbox {
         true
     }
 
-    /// The most urgent chunk that has waited for `delay` by `now`, and when it was sent. With
-    /// `may_split`, a large frame leaves in parts.
-    pub fn pop(
-        &mut self,
-        now: Instant,
-        delay: Duration,
-        may_split: bool,
-    ) -> Option<(Instant, Vec<u8>)> {
+    /// The most urgent chunk that has waited for `delay` by `now`, and when it was sent. A large
+    /// frame leaves in parts.
+    pub fn pop(&mut self, now: Instant, delay: Duration) -> Option<(Instant, Vec<u8>)> {
         let is_due = |queue: &Queue| queue.chunks.front().is_some_and(|it| it.0 + delay <= now);
         let (queue, number) = self.0.iter_mut().zip(0..).find(|(queue, _)| is_due(queue))?;
-        queue.pop(number, may_split)
+        queue.pop(number)
     }
 
     /// Begins again with each frame that has partly left, since a new connection has none of it.
@@ -127,7 +122,7 @@ mod tests {
 
     fn pop_text(outbox: &mut Outbox, now: Instant, delay: Duration) -> Vec<String> {
         let mut texts = Vec::new();
-        while let Some((_, chunk)) = outbox.pop(now, delay, false) {
+        while let Some((_, chunk)) = outbox.pop(now, delay) {
             frame::Decoder::default().feed(&chunk, &mut texts).unwrap();
         }
         texts
@@ -152,8 +147,7 @@ mod tests {
     /// The messages that so many chunks or parts complete.
     fn carry(outbox: &mut Outbox, far_end: &mut Assembly, count: usize) -> Vec<String> {
         let mut frames = Vec::new();
-        for (_, chunk) in std::iter::from_fn(|| outbox.pop(START, Duration::ZERO, true)).take(count)
-        {
+        for (_, chunk) in std::iter::from_fn(|| outbox.pop(START, Duration::ZERO)).take(count) {
             frame::Decoder::default().feed(&chunk, &mut frames).unwrap();
         }
         far_end.join(&mut frames, 0).unwrap();

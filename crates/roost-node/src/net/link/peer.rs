@@ -136,20 +136,16 @@ impl Link {
     }
 
     /// How long before its arrival a packet is written. That needs a clock which both ends share.
-    fn lead(&self, config: &ClusterConfig) -> Duration {
+    fn lead(&self) -> Duration {
         let shares_clock = self.open().is_some_and(|connection| connection.same_machine);
         let is_emulated = !self.path.rtt.is_zero();
-        if shares_clock && is_emulated && config.map.wire_6_in_force() {
-            LEAD
-        } else {
-            Duration::ZERO
-        }
+        if shares_clock && is_emulated { LEAD } else { Duration::ZERO }
     }
 
     /// When the open connection next has something to write, if the socket is taking any.
-    pub fn due(&self, config: &ClusterConfig) -> Option<Instant> {
+    pub fn due(&self) -> Option<Instant> {
         self.open().filter(|connection| !connection.is_blocked())?;
-        Some(self.outbox.oldest()? + self.delay() - self.lead(config))
+        Some(self.outbox.oldest()? + self.delay() - self.lead())
     }
 
     /// Writes what is due, in one piece if the socket takes it, and counts the writes.
@@ -160,7 +156,7 @@ impl Link {
         blocks: &Blocks,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
-        let (delay, lead) = (self.delay(), self.lead(config));
+        let (delay, lead) = (self.delay(), self.lead());
         let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
             return Ok(0);
         };
@@ -178,8 +174,7 @@ impl Link {
         }
         buffer.append(&mut self.control);
         while buffer.len() < WRITE_BYTES
-            && let Some((sent, chunk)) =
-                self.outbox.pop(now + lead, delay, config.map.wire_7_in_force())
+            && let Some((sent, chunk)) = self.outbox.pop(now + lead, delay)
         {
             if !lead.is_zero() {
                 // A packet that could leave at once does so only now, as a real one would.

@@ -1,5 +1,4 @@
-//! Larkspur as it runs before `finish-upgrade`, or on what release 0.3 restored. Otherwise a simulated
-//! turn meets neither.
+//! Larkspur as it runs on what release 0.3 restored, which a simulated turn meets nowhere else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +8,11 @@ use roost_sdk::App;
 use roost_sdk::runtime::{
     ClassInfo, Classes, Completion, Direction, Failure, Invocation, KeyRange, Rows,
 };
-use roost_sdk::shape::Gaps;
 
 use crate::Sim;
 
-struct UpgradingShop {
+struct Shop {
     app: App,
-    gaps: Arc<Gaps>,
-    is_restored_by_0_3: bool,
 }
 
 /// The same rows, whose lives bear no mark of this release.
@@ -48,7 +44,7 @@ impl Rows for RestoredBy0_3 {
     }
 }
 
-impl Classes for UpgradingShop {
+impl Classes for Shop {
     fn effect_timeout(&self, name: &str) -> Duration {
         self.app.effect_timeout(name)
     }
@@ -58,28 +54,14 @@ impl Classes for UpgradingShop {
     }
 
     fn invoke(&self, mut invocation: Invocation<'_>) -> Result<Completion, Failure> {
-        if self.is_restored_by_0_3 {
-            invocation.rows = Arc::new(RestoredBy0_3(invocation.rows));
-        }
-        self.app.invoke_lacking(&self.gaps, invocation)
+        invocation.rows = Arc::new(RestoredBy0_3(invocation.rows));
+        self.app.invoke(invocation)
     }
 }
 
 impl Sim {
-    /// From each node's next start on, Larkspur takes it that others may still run release 0.3.
-    pub fn install_upgrading_shop(&mut self) {
-        let mut gaps = Gaps::default();
-        gaps.may_run_0_3 = true;
-        self.classes = Arc::new(UpgradingShop {
-            app: larkspur::app(),
-            gaps: gaps.into(),
-            is_restored_by_0_3: false,
-        });
-    }
-
     /// From each node's next start on, Larkspur takes it that release 0.3 ran every import.
     pub fn install_shop_restored_by_0_3(&mut self) {
-        let (app, gaps) = (larkspur::app(), Arc::default());
-        self.classes = Arc::new(UpgradingShop { app, gaps, is_restored_by_0_3: true });
+        self.classes = Arc::new(Shop { app: larkspur::app() });
     }
 }
