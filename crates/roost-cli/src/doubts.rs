@@ -15,6 +15,8 @@ use crate::output::printable;
 /// Scripts hold these names. `docs/reference/commands.md` lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Doubt {
+    /// Tenants' keys will stop signing for servers, which may rely on them
+    KeysForUsersOnly,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
 }

@@ -2,20 +2,25 @@
 
 use anyhow::{Context, Result};
 use roost_client::Target;
-use roost_config::ConfigChange;
+use roost_config::{ClusterConfig, ConfigChange, TokenKey};
 use roost_core::cluster::MapChange;
 
+use crate::doubts::{Doubt, Doubts};
 use crate::output;
 use crate::remote::Remote;
+use crate::security::keys;
 use crate::status::Survey;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    /// A tenant's key from before the upgrade that is to go on signing for servers
+    #[arg(long, value_name = "KEY", value_delimiter = ',')]
+    servers: Vec<String>,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let mut newest = Vec::new();
     for (node, report) in remote.reports_of(remote.config.nodes()).await {
@@ -25,9 +30,19 @@ pub async fn run(args: Args) -> Result<()> {
         newest.push((node, report.wire.context("that release has no rolling upgrades")?.newest));
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
+    let unreviewed = if common >= 8 {
+        keys_to_review(&remote.config, &args.servers, doubts)?
+    } else {
+        Vec::new()
+    };
+    doubts.settle()?;
     // One at a time, so that the ledger shows under which version each earlier change was made.
     for version in remote.config.map.wire_version + 1..=common {
         remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(version))).await?;
+    }
+    for id in unreviewed {
+        let users_only = !args.servers.contains(&id);
+        keys::limit(&mut remote, id, users_only).await?;
     }
     // Fences from before 0.2.0 came without landmarks.
     let landmarks = Survey::take(&remote).await.landmarks();
@@ -42,6 +57,34 @@ pub async fn run(args: Args) -> Result<()> {
     );
     require_all_speak(&remote, in_force).await?;
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
+}
+
+/// The tenants' keys that sign for servers only because every such key did before wire version 8.
+fn keys_to_review(config: &ClusterConfig, kept: &[String], doubts: &Doubts) -> Result<Vec<String>> {
+    for id in kept {
+        let is_known = config.token_keys.iter().any(|key| key.id == *id && key.tenant.is_some());
+        anyhow::ensure!(is_known, "no tenant has a key with the id {id:?}");
+    }
+    let changes = config.changes_after(0);
+    let raise = ConfigChange::Map(MapChange::RaiseWireVersion(8));
+    let is_new_cluster = config.map.wire_8_in_force() && !changes.contains(&raise);
+    let later = changes.iter().skip_while(|it| !is_new_cluster && **it != raise);
+    let chosen = Vec::from_iter(later.filter_map(|change| match change {
+        ConfigChange::AddTokenKey(TokenKey { id, .. }) | ConfigChange::LimitTokenKey { id, .. } => {
+            Some(id)
+        }
+        _ => None,
+    }));
+    let keys =
+        config.token_keys.iter().filter(|it| it.tenant.is_some() && !chosen.contains(&&it.id));
+    let ids = Vec::from_iter(keys.map(|key| key.id.clone()));
+    for id in ids.iter().filter(|id| !kept.contains(id)) {
+        let reason = format!(
+            "the key {id} will sign for users only, and servers may rely on it. If they do, add `--servers {id}`"
+        );
+        doubts.raise(Doubt::KeysForUsersOnly, reason);
+    }
+    Ok(ids)
 }
 
 /// A node may have been rolled back since it first answered.

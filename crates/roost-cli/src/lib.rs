@@ -29,6 +29,7 @@ mod remote;
 mod replay;
 mod retire;
 mod security;
+mod settings;
 mod signals;
 mod status;
 mod top;
@@ -140,6 +141,10 @@ enum Command {
     Key(Targeted<security::keys::Action>),
     /// List, add or remove tenants, and set their quotas and rights
     Tenant(Targeted<security::tenants::Action>),
+    /// Set cors_origins, trusted_proxies or a tenant's private_hosts for every node, with no restart
+    Set(settings::SetArgs),
+    /// Show those settings
+    Settings(settings::ShowArgs),
     /// Renew the nodes' certificates, or replace their authority
     Certs(Targeted<security::certificates::Action>),
 }
@@ -196,7 +201,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
-        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
+        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args, doubts)),
         Command::UpgradeFolder(args) => upgrade_folder::run(args, app),
         Command::AcceptTime(args) => block_on(accept_time::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),
@@ -220,6 +225,8 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Token(args) => security::token::run(args),
         Command::Key(args) => block_on(security::keys::run(args)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),
+        Command::Set(args) => block_on(settings::set(args)),
+        Command::Settings(args) => block_on(settings::show(args)),
         Command::Certs(args) => block_on(security::certificates::run(args)),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -6,12 +6,13 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
 };
 use roost_core::ids::NodeId;
+use roost_core::time::Timestamp;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ use x509_parser::parse_x509_certificate;
 use super::{ClusterConfig, files};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// A certificate is good this long before it was issued, for machines whose clocks are behind.
+const EARLY_BY: Duration = DAY;
 const AUTHORITY_DAYS: u32 = 3650;
 const NODE_DAYS: u32 = 730;
 
@@ -78,6 +81,7 @@ impl Authority {
     pub fn renew(&self, config: &ClusterConfig, node: NodeId, present: &str) -> Result<String> {
         let der = CertificateDer::from_pem_slice(present.as_bytes())?;
         super::tls::verify_node(config, node, &der)?;
+        ensure!(!config.has_revoked(node, &der), "its key is revoked: use `roost certs reissue`");
         let key = parse_x509_certificate(&der)?.1.tbs_certificate.subject_pki;
         self.sign(config, node, &SubjectPublicKeyInfo::from_der(key.raw)?)
     }
@@ -110,8 +114,7 @@ fn new_key() -> Result<KeyPair> {
 fn params(subject: &str, names: impl Into<Vec<String>>, days: u32) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
-    // A day early, for machines whose clocks are behind.
-    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_before = (SystemTime::now() - EARLY_BY).into();
     params.not_after = (SystemTime::now() + DAY * days).into();
     Ok(params)
 }
@@ -141,6 +144,25 @@ impl ClusterConfig {
         };
         let node = NodeId(name.strip_prefix("node-")?.split_once('.')?.0.parse().ok()?);
         (*name == self.dns_name(node)).then_some(node)
+    }
+
+    /// Whether a verified certificate of the node's is from before its certificates were revoked.
+    pub fn has_revoked(&self, node: NodeId, certificate: &CertificateDer<'_>) -> bool {
+        self.certificates_void_before.get(&node).is_some_and(|&before| {
+            let parsed = parse_x509_certificate(certificate).ok();
+            let valid_from =
+                parsed.and_then(|it| it.1.validity().not_before.timestamp().try_into().ok());
+            valid_from.is_none_or(|it| Timestamp(0) + Duration::from_secs(it) + EARLY_BY <= before)
+        })
+    }
+
+    pub(super) fn void_certificates(&mut self, nodes: &[NodeId], before: Timestamp) -> Result<()> {
+        ensure!(nodes.iter().all(|&node| self.map.has_node(node)), "there is no such node");
+        for &node in nodes {
+            let known = self.certificates_void_before.entry(node).or_default();
+            *known = before.max(*known);
+        }
+        Ok(())
     }
 
     fn dns_name(&self, node: NodeId) -> String {

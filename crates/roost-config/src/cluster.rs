@@ -21,7 +21,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{ConfigFormat, NEWEST};
-use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, files};
+use super::{
+    AppChange, BackupChange, ClusterSettings, ImportOutcome, ImportedFile, Setting, TenantApp,
+    files,
+};
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
@@ -46,6 +49,11 @@ pub struct ClusterConfig {
     /// By tenant: when it was added again. Its tokens must be newer, unless its own key has signed them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tokens_void_before: BTreeMap<String, Timestamp>,
+    /// By node: its certificates are good only if they were issued after this.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub certificates_void_before: BTreeMap<NodeId, Timestamp>,
+    #[serde(default, skip_serializing_if = "ClusterSettings::is_unset")]
+    pub settings: ClusterSettings,
     /// What the builds of the app have stored.
     #[serde(default)]
     pub shapes: ShapeRecord,
@@ -102,6 +110,9 @@ pub struct TokenKey {
     /// What its tokens must have as `iss`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issuer: Option<String>,
+    /// It is an outside service's, so `role` and `tenant` in its tokens are that service's own claims.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub users_only: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +140,18 @@ pub enum ConfigChange {
     SetAuthorities(Vec<String>),
     AddTokenKey(TokenKey),
     RemoveTokenKey(String),
+    /// Says whether a tenant's key signs for users only. From wire version 8 on.
+    LimitTokenKey {
+        id: String,
+        users_only: bool,
+    },
+    /// Shuts nodes out until they get new keys, and fences nobody. From wire version 8 on.
+    VoidCertificates {
+        nodes: Vec<NodeId>,
+        before: Timestamp,
+    },
+    /// From wire version 8 on.
+    Set(Setting),
     SetTenant {
         name: String,
         quota: Quota,
@@ -213,6 +236,8 @@ impl ClusterConfig {
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
             tokens_void_before: BTreeMap::new(),
+            certificates_void_before: BTreeMap::new(),
+            settings: ClusterSettings::default(),
             shapes: ShapeRecord::default(),
             apps: BTreeMap::new(),
             changes: Vec::new(),
@@ -441,6 +466,13 @@ impl ClusterConfig {
             }
             ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
+            ConfigChange::LimitTokenKey { id, users_only } => {
+                self.limit_token_key(id, *users_only)?
+            }
+            ConfigChange::VoidCertificates { nodes, before } => {
+                self.void_certificates(nodes, *before)?
+            }
+            ConfigChange::Set(setting) => self.set(setting)?,
             ConfigChange::SetTenant { name, quota, compiled_in } => {
                 self.set_tenant(name, quota)?;
                 compiled_in.inspect(|&is_open| self.open_compiled_in(name, is_open));
@@ -512,7 +544,9 @@ impl ClusterConfig {
             "a tenant's name has 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-` or `_`, and \
              starts with a letter or digit"
         );
-        self.tenants.insert(name.to_owned(), quota.clone());
+        if self.tenants.insert(name.to_owned(), quota.clone()).is_none() {
+            self.close_private_hosts_to_new(name);
+        }
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod authority;
 mod backup;
 mod class_names;
 mod cluster;
+mod cluster_settings;
 pub mod files;
 mod folder;
 mod format;
@@ -34,10 +35,12 @@ pub use cluster::{
     Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,
     Quota, SYSTEM_TENANT, TokenKey,
 };
+pub use cluster_settings::{ClusterSettings, OwnSettings, Setting};
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
 pub use layout::{HostKey, Layout};
 pub use past_spans::{PastSpans, ReleaseSpans, RunningSpans};
+pub use proxies::TrustedProxies;
 pub use settings::{Https, SETTINGS_FILE, Settings};
 pub use share::Share;
 pub use threads::{MAX_CLIENT_THREADS, Threads};

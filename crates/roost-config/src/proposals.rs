@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 
 use super::class_names::belongs_to_nodes;
-use super::{AppChange, ClusterConfig, ConfigChange, TenantApp};
+use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey};
 
 impl ClusterConfig {
     /// The configuration as a new change would leave it. Fails if the cluster must not record it.
@@ -18,6 +18,18 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => {
                 self.check_app_change(tenant, change, &next.apps[tenant])?
             }
+            ConfigChange::AddTokenKey(TokenKey { users_only: true, .. })
+            | ConfigChange::LimitTokenKey { .. } => ensure!(
+                self.map.wire_8_in_force(),
+                "until `roost finish-upgrade`, nodes may take a key's `role` claims as Roost's, so a \
+                 key can be added only with --servers"
+            ),
+            ConfigChange::VoidCertificates { .. } | ConfigChange::Set(_)
+                if !self.map.wire_8_in_force() =>
+            {
+                anyhow::bail!("this must wait for `roost finish-upgrade`")
+            }
+            ConfigChange::Set(setting) => setting.check()?,
             ConfigChange::SetTenant { name, .. } => ensure!(
                 !self.would_revive_tokens(name),
                 "`{name}` was removed, and its old tokens would work again: use this release's `roost tenant set`"

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::cluster_settings::check_origins;
 use super::proxies::TrustedProxies;
 use super::{Threads, files};
 
@@ -23,11 +24,12 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
-    /// The web origins whose pages may call this node.
+    /// The web origins whose pages may call this node, unless the [cluster](super::ClusterSettings) has a list.
     // None by default, since a listed origin's pages can call it from any visitor's browser. It gains
     // no speed. List those of your own pages. See the row on CORS in journal/libraries.md.
     #[serde(default)]
     pub cors_origins: Vec<String>,
+    /// Likewise.
     #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
     pub trusted_proxies: TrustedProxies,
     /// Shown to clients in place of the node's own certificate.
@@ -37,8 +39,9 @@ pub struct Settings {
     /// Left out unless set, since earlier releases refuse a file that has it.
     #[serde(default, skip_serializing_if = "Threads::is_default")]
     pub threads: Threads,
-    /// The hosts that a deployed app's `fetch` may reach though their addresses are not public.
-    // None by default, since any tenant's app could then reach into the node's network. It gains no
+    /// The hosts that a deployed app's `fetch` may reach though their addresses are not public, unless
+    /// the [cluster](super::ClusterSettings) has a list for its tenant.
+    // None by default, since an app could then reach into the node's network. It gains no
     // speed. List a private service that effects must call. See journal/switches.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub private_hosts: Vec<String>,
@@ -101,13 +104,7 @@ impl Settings {
             "data_dir is {:?}, but needs a folder of its own",
             settings.data_dir
         );
-        for origin in &settings.cors_origins {
-            ensure!(
-                origin == "*" || is_as_browsers_send_it(origin),
-                "cors_origins has {origin:?}, but an origin looks like \"https://shop.example\": \
-                 in lower case, with no path, wildcard or default port"
-            );
-        }
+        check_origins(&settings.cors_origins)?;
         settings.threads.check()?;
         Ok(settings)
     }
@@ -129,17 +126,6 @@ fn resolve_path(path: &Path, folder: &Path, home: Option<&Path>) -> Result<PathB
     Ok(home
         .with_context(|| format!("{path:?} in {SETTINGS_FILE} needs HOME to be set"))?
         .join(in_home))
-}
-
-/// An origin in any other form would silently never match.
-fn is_as_browsers_send_it(origin: &str) -> bool {
-    let (host, default_port) = match origin.split_once("://") {
-        Some(("https", host)) => (host, ":443"),
-        Some(("http", host)) => (host, ":80"),
-        _ => return false,
-    };
-    let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9') || b"-_.:[]".contains(&byte);
-    !host.is_empty() && host.bytes().all(is_plain) && !host.ends_with(default_port)
 }
 
 /// What clients may ask of one node. Those for each caller apply where callers have tokens.

@@ -1,10 +1,29 @@
-//! Reads the public keys that tokens are signed with.
+//! The public keys that tokens are signed with.
 
+use anyhow::Context;
 use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
 use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::Deserialize;
 
-use super::TokenKey;
+use super::{ClusterConfig, TokenKey};
+
+impl TokenKey {
+    /// Whether it verifies the same tokens, whatever it lets them do.
+    pub fn is_same_key_as(&self, other: &Self) -> bool {
+        let Self { id, tenant, jwk, audience, issuer, users_only: _ } = self;
+        (id, tenant, jwk, audience, issuer)
+            == (&other.id, &other.tenant, &other.jwk, &other.audience, &other.issuer)
+    }
+}
+
+impl ClusterConfig {
+    pub(super) fn limit_token_key(&mut self, id: &str, users_only: bool) -> anyhow::Result<()> {
+        let key = self.token_keys.iter_mut().find(|key| key.id == id && key.tenant.is_some());
+        key.with_context(|| format!("no tenant has a key with the id {id:?}"))?.users_only =
+            users_only;
+        Ok(())
+    }
+}
 
 /// Refuses a key whose owner has marked it for anything but the signatures that it would verify here.
 pub fn check_new_key(key: &TokenKey) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ mod fence;
 pub mod join;
 pub mod recover;
 pub mod remove;
+mod revocation;
 mod stall;
 
 use anyhow::Result;

@@ -11,6 +11,7 @@ use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
 use roost_core::ids::{NodeId, ShardId};
 
 use super::fence::{Caution, Refusal, fence};
+use super::revocation::{Revoked, revoke_silent};
 use super::stall::Stall;
 use crate::remote::Remote;
 use crate::status::{FenceCheck, Survey, confinements_in_the_way, has_five_sites_without};
@@ -50,8 +51,13 @@ pub struct DeclareLostArgs {
 
 /// Can be interrupted and run again: the shards do the work, and this only watches.
 pub async fn remove(args: RemoveArgs) -> Result<()> {
-    let (remote, nodes) = (replace_and_fence(args).await)
-        .context("the removal is not finished, and until it is, their certificates stay good")?;
+    let (remote, nodes) =
+        replace_and_fence(args).await.map_err(|why| match why.is::<Revoked>() {
+            true => why,
+            false => why.context(
+                "the removal is not finished, and until it is, their certificates stay good",
+            ),
+        })?;
     super::update_listing(&remote).await?;
     // Less than a quorum can serve nothing until they meet a node that has heard, and that one tells them.
     let unaware = remote.spread_news().await?;
@@ -165,13 +171,19 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<Vec<Sha
         if awaited.is_empty() || awaited.iter().any(|shard| survey.shards[shard].serving) {
             moving_at = Instant::now();
         }
-        ensure!(
-            moving_at.elapsed() < LONGEST_STOP,
-            "every shard that serves has replaced {}, but {} that are stopped may still need them. \
-             Keep their disks, see `roost status`, and run this again once those serve",
-            remote.names(nodes),
-            awaited.len()
-        );
+        if moving_at.elapsed() >= LONGEST_STOP {
+            let stopped = anyhow!(
+                "every shard that serves has replaced {}, but {} that are stopped may still need them. \
+                 Keep their disks, see `roost status`, and run this again once those serve",
+                remote.names(nodes),
+                awaited.len()
+            );
+            return Err(match revoke_silent(remote, &survey, nodes).await {
+                Ok(Some(revoked)) => stopped.context(revoked),
+                Ok(None) => stopped,
+                Err(why) => stopped.context(format!("{why:#}")),
+            });
+        }
         // An object may have been confined since the first check, or its shard not have answered.
         require_room(remote, &survey, nodes).await?;
         if let Some(change) = refounding(&remote.config, &survey, nodes) {

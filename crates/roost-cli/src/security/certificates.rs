@@ -39,7 +39,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     }
 }
 
-/// For a node whose certificate has ended, and which therefore cannot be asked to renew it.
+/// For a node whose certificate has ended or been revoked, and which therefore cannot be asked to renew it.
 fn reissue(operator: &Operator, folder: &Path) -> Result<()> {
     let (name, config) =
         (Settings::load(folder)?.name, ClusterConfig::load(&folder.join(CONFIG_FILE))?);

@@ -4,6 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
 use roost_config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
 use serde_json::Value;
 
@@ -18,7 +19,7 @@ pub enum Action {
     List,
     /// Sign with a new key from now on. The old one's tokens work until it is removed
     Rotate,
-    /// Trust a tenant's own key, for that tenant only
+    /// Trust a tenant's own key or its sign-in service's, for that tenant's users only
     Add {
         tenant: String,
         /// A public key as a JWK, with a "kid"
@@ -29,6 +30,18 @@ pub enum Action {
         /// Accept only tokens with this "iss"
         #[arg(long)]
         issuer: Option<String>,
+        // Off by default, since a sign-in service's own `role` claim would make its user a server. It
+        // gains no speed. Give it if the tenant writes every claim. See journal/outside-keys.md.
+        /// Let it sign for servers too, by the claim "role"
+        #[arg(long)]
+        servers: bool,
+    },
+    /// Change what a tenant's key signs for. Fails until every node has heard
+    Set {
+        id: String,
+        /// Whether it signs for servers too
+        #[arg(long, value_name = "yes|no", value_parser = BoolishValueParser::new(), hide_possible_values = true, required = true)]
+        servers: Option<bool>,
     },
     /// Refuse every token that the key has signed. Fails until every node has heard
     Remove { id: String },
@@ -43,11 +56,12 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
             remote.propose(ConfigChange::AddTokenKey(signer.public_key())).await?;
             operator.set_token_signer(&signer)?;
         }
-        Action::Add { tenant, file, audience, issuer } => {
+        Action::Add { tenant, file, audience, issuer, servers } => {
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
-            let key = TokenKey { audience: Some(audience), issuer, ..key };
+            let key = TokenKey { audience: Some(audience), issuer, users_only: !servers, ..key };
             remote.propose(ConfigChange::AddTokenKey(key)).await?;
         }
+        Action::Set { id, servers } => limit(&mut remote, id, servers != Some(true)).await?,
         Action::Remove { id } => {
             ensure!(
                 own_key(&remote) != Some(id.clone()),
@@ -62,11 +76,19 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     for key @ TokenKey { id, tenant, issuer, .. } in &remote.config.token_keys {
         let note = if own.as_ref() == Some(id) { "in use" } else { "" };
         let audience = remote.config.required_audience(key);
-        let tenant = tenant.as_deref().unwrap_or("any tenant, and admins");
+        let whom = if key.users_only { "users" } else { "users and servers" };
+        let tenant = (tenant.as_ref())
+            .map_or("any tenant, and admins".to_owned(), |it| format!("{it}: {whom}"));
         let [audience, issuer] = [audience, issuer.as_deref()].map(|it| it.unwrap_or("-"));
         table.row([id, &tenant, &audience, &issuer, &note]);
     }
     output::print(&table)
+}
+
+pub async fn limit(remote: &mut Remote, id: String, users_only: bool) -> Result<()> {
+    remote.propose(ConfigChange::LimitTokenKey { id, users_only }).await?;
+    let heard = remote.tell_every_node().await;
+    heard.context("the change is recorded, but is not in force everywhere; run it again")
 }
 
 fn own_key(remote: &Remote) -> Option<String> {

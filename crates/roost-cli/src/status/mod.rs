@@ -7,6 +7,7 @@ mod fence_check;
 mod node_line;
 mod outage;
 mod partitions;
+mod settings;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,6 +123,7 @@ impl Status {
                 .chain(audits::advice(remote, survey))
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(apps::lacks(survey))
+                .chain(settings::advice(remote, survey))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,

@@ -165,7 +165,22 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
     cluster.kill(&kept[1..2]).await;
     let refusal = cluster.roost(&["remove", kept[1]]).await.error();
     assert!(refusal.contains("that are stopped may still need them"), "{refusal}");
-    assert!(refusal.contains("certificates stay good"), "{refusal}");
+    assert!(refusal.contains(&format!("certificates of {} are revoked", kept[1])), "{refusal}");
+    cluster.start(&kept[1..2]);
+    assert_eq!(cluster.status_from_outcast(kept[1], ["register", &ids[0], "get"]).await, 503);
+    let is_refused = async || {
+        let has_refused = |name: &&str| cluster.log(name).contains("is revoked");
+        kept[2..].iter().any(has_refused).then_some(())
+    };
+    until("a peer refuses its certificate", is_refused).await;
+
+    // Its disk may be needed, so a new key lets it back in.
+    cluster.kill(&kept[1..2]).await;
+    let folder = cluster.dir().join(kept[1]);
+    cluster.roost(&["certs", "reissue", folder.to_str().unwrap()]).await.ok();
+    cluster.start(&kept[1..2]);
+    assert_eq!(get(&cluster.client(kept[1]), &ids[0]).await, 1);
+    cluster.kill(&kept[1..2]).await;
 
     cluster.start(&lost);
     cluster.roost(&["remove", kept[1]]).await.ok();

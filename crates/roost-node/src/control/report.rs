@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_config::{ClusterConfig, ConfigVersion, expiry_of};
+use roost_config::{ClusterConfig, ConfigVersion, OwnSettings, expiry_of};
 use roost_core::shard::Status;
 use roost_disk::Usage;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub struct NodeReport {
     /// It serves nothing until that dispute ends.
     #[serde(default)]
     pub is_in_doubt_of_time: bool,
+    /// `None` from release 0.4.0.
+    pub own_settings: Option<OwnSettings>,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -93,6 +95,7 @@ impl NodeReport {
                 config_version,
                 clock_dispute_ms: cx.clock.dispute_ms(),
                 is_in_doubt_of_time: cx.clock.is_in_doubt(),
+                own_settings: Some((&node.folder().settings).into()),
                 status,
                 disk: None,
                 boot_id: None,

@@ -98,10 +98,15 @@ async fn no_tenant_reaches_the_classes_secrets_or_data_of_another() {
     assert_eq!(status(get(&cluster.client, "/v1/objects/till/a/all").await), 404);
     assert_eq!(status(get(&cluster.client, "/acme").await), 404);
 
-    // An effect has its own tenant's code and key, and reaches only the private host that the nodes list.
-    for (own, _, client, _) in &sides {
+    // An effect has its own tenant's code and key, and reaches only its own tenant's private host.
+    let hosts = ["127.0.0.1", "localhost"];
+    for ((own, ..), host) in sides.iter().zip(hosts) {
+        cluster.run(&["set", "private_hosts", host, "--tenant", own]).await.unwrap();
+    }
+    for ((own, _, client, _), open) in sides.iter().zip(hosts) {
         let (mock, received) = crate::effects::mock(200).await;
-        for (host, expected) in [("localhost", "`private_hosts`"), ("127.0.0.1", "pi_1")] {
+        for host in hosts {
+            let expected = if host == open { "pi_1" } else { "`private_hosts`" };
             let order = json!({"url": format!("http://{host}:{}/", mock["port"])});
             client.object("till", host).call::<()>("pay", &order).await.unwrap();
             until("the callback has run", async || notes(client, host).await.len() > 1).await;
@@ -206,4 +211,22 @@ async fn a_deploy_that_closes_a_join_to_users_makes_those_who_attend_leave() {
     until("both have left", async || present().await == 0).await;
     drop(visits);
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_new_tenant_reaches_no_private_host_of_the_nodes_though_it_runs_the_same_release() {
+    let cluster = Cluster::start_production(r#"private_hosts = ["127.0.0.1"]"#).await;
+    cluster.run(&["tenant", "set", "acme"]).await.unwrap();
+    for (tenant, expected) in [("default", "pi_1"), ("acme", "`private_hosts`")] {
+        cluster.deploy(&shop("acme"), &["--tenant", tenant]).await.unwrap();
+        cluster.set_secret(tenant, "KEY", "sk").await;
+        let token = ["server", "shop", "--tenant", tenant];
+        let client = cluster.client_of(&token, Protocol::Auto).await;
+        let (mock, _received) = crate::effects::mock(200).await;
+        let order = json!({"url": format!("http://127.0.0.1:{}/", mock["port"])});
+        client.object("till", "a").call::<()>("pay", &order).await.unwrap();
+        until("the callback has run", async || notes(&client, "a").await.len() > 1).await;
+        let heard = notes(&client, "a").await;
+        assert!(heard[1].contains(expected), "{heard:?}");
+    }
 }

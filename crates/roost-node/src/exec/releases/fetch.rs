@@ -13,14 +13,17 @@ use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper_util::rt::TokioIo;
-use roost_config::{Mode, NodeFolder};
+use roost_config::{ClusterConfig, Mode, NodeFolder, Settings};
 use roost_sandbox::Fetch;
 use roost_sdk::EffectError;
 use roost_sdk::limits::RESULT_BYTES;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
+
+use super::running::{RUNNING_FOR, Tenant};
 
 const MAX_HEADERS: usize = 1000;
 
@@ -43,7 +46,8 @@ const NOT_PUBLIC: [([u8; 4], u32); 13] = [
 
 #[derive(Clone)]
 pub struct GuardedFetch {
-    guard: Arc<Guard>,
+    configs: watch::Receiver<Arc<ClusterConfig>>,
+    own_settings: Arc<Settings>,
     tls: TlsConnector,
 }
 
@@ -60,12 +64,23 @@ impl GuardedFetch {
             .with_safe_default_protocol_versions()
             .expect("the provider has the default versions");
         let tls = Arc::new(tls.with_root_certificates(roots).with_no_client_auth());
-        let private_hosts = folder.settings.private_hosts.clone();
-        let guard = Guard { private_hosts, allows_loopback: folder.config().mode == Mode::Dev };
-        Self { guard: guard.into(), tls: tls.into() }
+        let own_settings = folder.settings.clone().into();
+        Self { configs: folder.configs(), own_settings, tls: tls.into() }
     }
 
-    async fn send(self, request: Request<Bytes>) -> Result<Response<Bytes>> {
+    /// Two tenants may run one loaded release, so this goes by whose handler is running.
+    fn guard_of_running_handler(&self) -> Guard {
+        let config = self.configs.borrow();
+        let hosts_of = |tenant: &Arc<Tenant>| {
+            config.settings.private_hosts(&tenant.name, &self.own_settings).to_vec()
+        };
+        Guard {
+            private_hosts: RUNNING_FOR.try_with(hosts_of).unwrap_or_default(),
+            allows_loopback: config.mode == Mode::Dev,
+        }
+    }
+
+    async fn send(self, guard: Guard, request: Request<Bytes>) -> Result<Response<Bytes>> {
         let (mut head, body) = request.into_parts();
         let url = std::mem::take(&mut head.uri);
         let is_secure = match url.scheme_str() {
@@ -86,7 +101,7 @@ impl GuardedFetch {
         let request = Request::from_parts(head, Full::new(body));
 
         let addresses = roost_dns::SERVERS.resolve(&roost_dns::host_and_port(&url)).await?;
-        self.guard.check(authority.host(), &addresses)?;
+        guard.check(authority.host(), &addresses)?;
         let socket = roost_dns::dial(addresses).await?.socket;
         if !is_secure {
             return exchange(socket, request).await;
@@ -101,7 +116,7 @@ impl Fetch for GuardedFetch {
         &self,
         request: Request<Bytes>,
     ) -> BoxFuture<'static, Result<Response<Bytes>, EffectError>> {
-        let sending = self.clone().send(request);
+        let sending = self.clone().send(self.guard_of_running_handler(), request);
         Box::pin(async { sending.await.map_err(|why| format!("{why:#}").into()) })
     }
 }
@@ -138,7 +153,7 @@ impl Guard {
         ensure!(
             addresses.iter().all(|it| is_open(it.ip().to_canonical()))
                 || self.private_hosts.iter().any(|it| it.eq_ignore_ascii_case(host)),
-            "`{host}` has an address that is not public, and is not among the node's `private_hosts`"
+            "`{host}` has an address that is not public, and is not among the tenant's `private_hosts`"
         );
         Ok(())
     }

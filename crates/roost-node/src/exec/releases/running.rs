@@ -21,6 +21,11 @@ use crate::clock;
 /// Reading a thread's CPU time takes a system call, so with no quota only one turn in this many is timed.
 const TIMED_EVERY: u32 = 8;
 
+tokio::task_local! {
+    /// Set during each step of a release's effect or route.
+    pub static RUNNING_FOR: Arc<Tenant>;
+}
+
 /// What all of a tenant's releases on this node share.
 #[derive(Default)]
 pub struct Tenant {
@@ -85,7 +90,8 @@ impl Running {
         let Some((release, source)) = release else { return handler.await };
         poll_fn(|cx| {
             let began = thread_cpu_time();
-            let step = handler.as_mut().poll(cx);
+            let tenant = Arc::clone(&release.tenant);
+            let step = RUNNING_FOR.sync_scope(tenant, || handler.as_mut().poll(cx));
             release.tenant.cpu.charge(thread_cpu_time() - began, clock::instant());
             release.keep_lines(|| source.clone());
             step

@@ -51,8 +51,11 @@ struct SigningKey {
 
 impl SigningKey {
     /// Its id is not enough, since another key may have taken that.
-    fn is_trusted_by(&self, config: &ClusterConfig) -> bool {
-        config.change_count() == self.changes || config.token_keys.contains(&self.key)
+    fn is_trusted_for(&self, caller: &Caller, config: &ClusterConfig) -> bool {
+        let still_signs = |key: &TokenKey| {
+            key.is_same_key_as(&self.key) && (!key.users_only || matches!(caller, Caller::User(_)))
+        };
+        config.change_count() == self.changes || config.token_keys.iter().any(still_signs)
     }
 
     /// A tenant's own keys go with it, so their tokens need no such check.
@@ -70,6 +73,13 @@ struct Claims {
     /// Some issuers write it as text, and their tokens are good all the same.
     #[serde(default)]
     iat: serde_json::Value,
+    #[serde(flatten)]
+    others: serde_json::Value,
+}
+
+/// The claims that only Roost's own tokens have. A sign-in service may mean anything by these names.
+#[derive(Default, Deserialize)]
+struct Rights {
     tenant: Option<String>,
     #[serde(default)]
     role: Role,
@@ -104,7 +114,7 @@ impl Grant {
     /// A request may outlast its token's time, but not its key or its tenant.
     pub fn check_not_withdrawn(&self, config: &ClusterConfig) -> Result<(), Problem> {
         let Some(signed_by) = &self.signed_by else { return Ok(()) };
-        if !signed_by.is_trusted_by(config) {
+        if !signed_by.is_trusted_for(&self.identity.caller, config) {
             Err(bad_token("its key has been withdrawn"))
         } else if !config.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
@@ -172,14 +182,17 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
     signatures::install_provider();
     let validation = validation(config, key, algorithm);
     let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
-    let Claims { sub, exp, nbf, iat, tenant, role } =
-        claims.map_err(|why| explain(key, &why))?.claims;
+    let Claims { sub, exp, nbf, iat, others } = claims.map_err(|why| explain(key, &why))?.claims;
     if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
         return Err(bad_token("its `nbf` has not come"));
     }
     if !(1..=MAX_SUBJECT_BYTES).contains(&sub.len()) {
         return Err(bad_token(format!("`sub` has 1 to {MAX_SUBJECT_BYTES} bytes")));
     }
+    let Rights { tenant, role } = match key.users_only {
+        true => Rights::default(),
+        false => serde_json::from_value(others).map_err(bad_token)?,
+    };
     let tenant = tenant.or(key.tenant.clone()).unwrap_or_else(|| DEFAULT_TENANT.into());
     let (is_admin, is_deployer) = (role == Role::Admin, role == Role::Deployer);
     if key.tenant.as_ref().is_some_and(|own| *own != tenant || is_admin || is_deployer) {

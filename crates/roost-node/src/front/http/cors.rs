@@ -28,11 +28,10 @@ pub fn check(node: &Front, request: &Parts) -> Result<Option<HeaderValue>, Probl
     let is_ours = origin
         .split_once("://")
         .is_some_and(|(_, theirs)| host.is_some_and(|host| host.eq_ignore_ascii_case(theirs)));
-    let listed = &node.folder().settings.cors_origins;
+    let config = node.folder().glance();
+    let listed = config.settings.cors_origins(&node.folder().settings);
     // A page that one node served may turn to another.
-    let is_a_node = || {
-        node.folder().config().addresses.iter().any(|node| node.url.eq_ignore_ascii_case(origin))
-    };
+    let is_a_node = || config.addresses.iter().any(|node| node.url.eq_ignore_ascii_case(origin));
     if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
         return Ok(Some(value.clone()));
     }

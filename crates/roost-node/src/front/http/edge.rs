@@ -160,7 +160,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 /// Tells the handler the same of its client's URL, whichever protocol has brought the request.
 fn note_arrival(node: &Front, place: &Place, request: &mut http::Request<Bytes>) {
-    let (proxies, peer) = (&node.folder().settings.trusted_proxies, place.address());
+    let (config, peer) = (node.folder().glance(), place.address());
+    let proxies = config.settings.trusted_proxies(&node.folder().settings);
     let own_scheme = || node.folder().tls().https.is_some().then_some("https");
     let arrival = edge::Arrival {
         site: node.map().site_of(node.me()).name.clone(),

@@ -71,7 +71,8 @@ impl Exchange {
     }
 
     pub fn visitor(&self) -> Visitor {
-        let (proxies, peer) = (&self.node.folder().settings.trusted_proxies, self.place.address());
+        let (config, peer) = (self.node.folder().glance(), self.place.address());
+        let proxies = config.settings.trusted_proxies(&self.node.folder().settings);
         let client = proxies.client_behind(peer, &self.head.headers);
         self.visitor.as_deref().cloned().unwrap_or_else(|| Visitor {
             origin: self.place.origin(client),

@@ -12,7 +12,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use roost_config::ConfigVersion;
+use roost_config::{ClusterConfig, ConfigVersion};
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,14 @@ impl Connection {
             closed: None,
             peer_closed: false,
         })
+    }
+
+    /// Whether a later configuration than that of its handshake still allows it.
+    pub fn is_allowed_by(&self, config: &ClusterConfig) -> bool {
+        let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
+        self.versions.speaks(config.map.wire_version)
+            && config.admits(self.peer)
+            && certificate.is_some_and(|it| !config.has_revoked(self.peer, it))
     }
 
     /// Reads at most one buffer's worth, and wakes the task again when there is more.

@@ -96,8 +96,10 @@ async fn greet(
 ) -> anyhow::Result<Box<Connection>> {
     let config = node.folder().config();
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let peer = certificate.and_then(|certificate| config.node_of(certificate));
-    let peer = peer.context("its certificate names no node of this cluster")?;
+    let certificate = certificate.context("it has shown no certificate")?;
+    let peer =
+        config.node_of(certificate).context("its certificate names no node of this cluster")?;
+    ensure!(!config.has_revoked(peer, certificate), "the certificate of node {peer} is revoked");
     ensure!(config.admits(peer) && peer != node.me(), "node {peer} is not admitted");
 
     let schemas: Schemas =

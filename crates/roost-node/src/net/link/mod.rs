@@ -214,7 +214,7 @@ impl Links {
         }
         inputs.push(Input::Map(Arc::clone(&config.map)));
         self.links.retain(|&peer, link| {
-            link.connections.retain(|it| it.versions.speaks(config.map.wire_version));
+            link.connections.retain(|it| it.is_allowed_by(&config));
             config.admits(peer)
         });
         if self.config.authorities.iter().any(|old| !config.authorities.contains(old)) {
@@ -272,8 +272,7 @@ impl Links {
 
     fn on_connected(&mut self, connection: Connection) {
         // The configuration may have changed during the handshake.
-        let speaks = connection.versions.speaks(self.config.map.wire_version);
-        if !speaks || !self.config.admits(connection.peer) {
+        if !connection.is_allowed_by(&self.config) {
             return;
         }
         if self.node.faults.lock().hear(&connection.hello.faults) {
