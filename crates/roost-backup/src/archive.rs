@@ -1,6 +1,7 @@
 //! A store that belongs to one cluster, and whose files are sealed under one key.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -9,8 +10,9 @@ use roost_core::ids::{ObjectKey, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::base::BaseIndex;
 use crate::key::{Key, random};
-use crate::names::{CHARTERS, CharterName, IDENTITY, SHARDS};
+use crate::names::{CharterName, IDENTITY, SHARDS};
 use crate::store::{NoBackup, Store};
 
 const FORMAT: u32 = 1;
@@ -19,6 +21,9 @@ const FORMAT: u32 = 1;
 pub struct Archive {
     pub(crate) store: Store,
     key: Key,
+    pub(crate) cluster: Arc<str>,
+    /// The charter that shows the store to be there, if it has lost its identity.
+    stand_in: Option<Arc<str>>,
 }
 
 /// The one file that is not sealed.
@@ -37,6 +42,12 @@ pub struct Charter {
     /// Those that may hold data. A cut needs them all.
     pub shards: BTreeSet<ShardId>,
     pub json: Bytes,
+}
+
+impl Charter {
+    fn file(&self) -> String {
+        CharterName { number: self.number, shards: self.shards.len() as u64 }.file()
+    }
 }
 
 /// A store's answer that a file is not as it was written. Any other error may pass.
@@ -60,19 +71,17 @@ pub(crate) enum Flaw {
 impl Archive {
     /// Takes the store for the cluster, unless it is another's or does not behave.
     pub async fn claim(store: Store, key: Key, cluster: &str) -> Result<Self> {
-        let mut archive = Self { store, key };
+        let mut archive = Self::unchecked(store, key, cluster);
         if archive.identity().await?.is_none() {
-            let key_fingerprint = archive.key.fingerprint(b"");
-            let ours = Identity { roost_backup: FORMAT, cluster: cluster.into(), key_fingerprint };
             ensure!(
                 archive.store.list(SHARDS).await?.folders.is_empty(),
                 "it has a backup's files, but no {IDENTITY}. Use an empty store"
             );
             archive.probe().await?;
-            archive.store.create(IDENTITY, serde_json::to_vec(&ours)?).await?;
+            archive.store.create(IDENTITY, archive.own_identity()?).await?;
         }
-        archive.store.expect_identity();
-        let owner = archive.cluster().await?;
+        archive.store.expect(IDENTITY);
+        let owner = archive.identity().await?.ok_or(NoBackup)?.cluster;
         ensure!(owner == cluster, "it holds the backup of another cluster, {owner:?}");
         archive.check().await?;
         archive.probe().await?;
@@ -84,35 +93,102 @@ impl Archive {
     }
 
     pub async fn open(mut store: Store, key: Key) -> Result<Self> {
-        store.expect_identity();
-        let archive = Self { store, key };
-        archive.check().await?;
+        store.expect(IDENTITY);
+        let mut archive = Self::unchecked(store, key, "");
+        archive.cluster = archive.checked_identity().await?.cluster.into();
         Ok(archive)
+    }
+
+    /// For a command. If the identity has gone, a charter that the key opens says as much.
+    pub async fn open_even_without_identity(store: Store, key: Key) -> Result<Self> {
+        match Self::open(store.clone(), key.clone()).await {
+            Err(error) if error.is::<NoBackup>() => {}
+            opened => return opened,
+        }
+        let mut archive = Self::unchecked(store, key, "");
+        let (file, cluster) = archive.cluster_by_charter().await?.ok_or(NoBackup)?;
+        archive.store.expect(&file);
+        Ok(Self { cluster: cluster.into(), stand_in: Some(file.into()), ..archive })
+    }
+
+    /// Gives a store that the cluster has used its identity back, if the key opens a base there and no
+    /// charter is another cluster's. Says whether it did.
+    pub async fn restore_identity(store: Store, key: Key, cluster: &str) -> Result<bool> {
+        let archive = Self::unchecked(store, key, cluster);
+        if archive.cluster_by_charter().await?.is_some_and(|it| it.1 != cluster) {
+            return Ok(false);
+        }
+        for shard in archive.shards().await? {
+            if let Some(base) = archive.bases(shard).await?.pop()
+                && archive.read_if_sound::<BaseIndex>(base.index(shard)).await?.is_some()
+            {
+                return archive.store.create(IDENTITY, archive.own_identity()?).await.map(|_| true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn unchecked(store: Store, key: Key, cluster: &str) -> Self {
+        Self { store, key, cluster: cluster.into(), stand_in: None }
+    }
+
+    /// Each of the stores that it has [included](Self::include), by itself.
+    pub(crate) fn each(&self) -> Vec<Self> {
+        self.store.each().map(|store| Self { store, ..self.clone() }).collect()
     }
 
     /// Fails if the store has been emptied or swapped, or is a folder that is not mounted.
     pub async fn check(&self) -> Result<()> {
-        let Identity { roost_backup, cluster, key_fingerprint } =
-            self.identity().await?.ok_or(NoBackup)?;
+        match &self.stand_in {
+            Some(file) => self.read::<Charter>(file.to_string()).await.map(drop),
+            None => self.checked_identity().await.map(drop),
+        }
+    }
+
+    async fn checked_identity(&self) -> Result<Identity> {
+        let identity = self.identity().await?.ok_or(NoBackup)?;
+        let Identity { roost_backup, cluster, key_fingerprint } = &identity;
         ensure!(
-            roost_backup == FORMAT,
+            *roost_backup == FORMAT,
             "it has format {roost_backup}, and this release knows only {FORMAT}"
         );
         ensure!(
-            key_fingerprint == self.key.fingerprint(b""),
+            *key_fingerprint == self.key.fingerprint(b""),
             "it was written under another key, by the cluster {cluster:?}"
         );
-        Ok(())
-    }
-
-    pub(crate) async fn cluster(&self) -> Result<String> {
-        Ok(self.identity().await?.with_context(|| format!("it has lost {IDENTITY}"))?.cluster)
+        Ok(identity)
     }
 
     async fn identity(&self) -> Result<Option<Identity>> {
         let parse = |file: Vec<u8>| serde_json::from_slice(&file);
         let identity = self.store.get(IDENTITY).await?.map(parse).transpose();
         identity.with_context(|| format!("the file {IDENTITY} is damaged"))
+    }
+
+    fn own_identity(&self) -> Result<Vec<u8>> {
+        let (cluster, key_fingerprint) = (self.cluster.to_string(), self.key.fingerprint(b""));
+        Ok(serde_json::to_vec(&Identity { roost_backup: FORMAT, cluster, key_fingerprint })?)
+    }
+
+    /// Only over itself, so that it takes no other store.
+    pub(crate) async fn write_identity(&self) -> Result<()> {
+        let identity = serde_json::to_vec(&self.checked_identity().await?)?;
+        self.store.put(IDENTITY, identity).await
+    }
+
+    /// The last charter that the key opens, and the cluster that it is of.
+    async fn cluster_by_charter(&self) -> Result<Option<(String, String)>> {
+        #[derive(Deserialize)]
+        struct Named {
+            id: String,
+        }
+
+        for name in self.charters().await?.into_iter().rev() {
+            if let Some(charter) = self.read_if_sound::<Charter>(name.file()).await? {
+                return Ok(Some((name.file(), serde_json::from_slice::<Named>(&charter.json)?.id)));
+            }
+        }
+        Ok(None)
     }
 
     /// Tries each thing that a backup relies on.
@@ -130,21 +206,21 @@ impl Archive {
 
     /// Comes before any file that names the charter. It also replaces one that is damaged.
     pub async fn keep_charter(&self, charter: &Charter) -> Result<()> {
-        let name = CharterName { number: charter.number, shards: charter.shards.len() as u64 };
-        match self.read::<Charter>(name.file()).await {
-            Err(error) if error.is::<BadFile>() => self.write(name.file(), charter).await,
-            read => read.map(drop),
+        match self.read_if_sound::<Charter>(charter.file()).await? {
+            Some(_) => Ok(()),
+            None => self.write_charter(charter).await,
         }
+    }
+
+    pub(crate) async fn write_charter(&self, charter: &Charter) -> Result<()> {
+        self.write(charter.file(), charter).await
     }
 
     /// The last charter in the store that has this number or a lower one, unless it is damaged.
     pub async fn charter_up_to(&self, number: u64) -> Result<Option<Charter>> {
-        let files = self.store.list(CHARTERS).await?.files;
-        let names = files.iter().filter_map(|file| CharterName::parse(&file.name));
-        let Some(name) = names.filter(|it| it.number <= number).max() else { return Ok(None) };
-        match self.read(name.file()).await {
-            Err(error) if error.is::<BadFile>() => Ok(None),
-            read => read.map(Some),
+        match self.charters().await?.into_iter().rfind(|it| it.number <= number) {
+            Some(name) => self.read_if_sound(name.file()).await,
+            None => Ok(None),
         }
     }
 
@@ -164,6 +240,17 @@ impl Archive {
         T: DeserializeOwned + Send + 'static,
     {
         self.read_with(name, 0, |plain| codec::decode(plain).ok()).await
+    }
+
+    /// `None` if the file is missing or damaged.
+    pub(crate) async fn read_if_sound<T>(&self, name: String) -> Result<Option<T>>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        match self.read(name).await {
+            Err(error) if error.is::<BadFile>() => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     /// The file is of about `bytes` as stored.

@@ -91,7 +91,7 @@ impl<'a> Cut<'a> {
                     take(exported).await?;
                     continue;
                 };
-                if stamp <= erasure.through {
+                if erasure.hides(stamp) {
                     erased += u64::from(exported.page.first);
                 } else if let Some(page) = erasure.clean(exported.page, &mut has_begun) {
                     take(Exported { page, ..exported }).await?;

@@ -1,15 +1,16 @@
-//! The ids whose past no reader may give. Each is an empty file, so one listing finds them all.
+//! The ids whose past no reader may give. Each erasure is an empty file, and its name is in the store's
+//! *index* too. A reader takes both, so no one file that is lost or left out of a listing brings an id back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::backup::{ObjectPage, is_left_from};
 
 use crate::archive::Archive;
 use crate::moment::Moment;
-use crate::names::{ERASED, numbers};
+use crate::names::{ERASED, ERASURES, numbers};
 use crate::reader::Reader;
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
@@ -23,6 +24,11 @@ pub struct Erasure {
 }
 
 impl Erasure {
+    /// Whether a state as of that stamp is to lack the id altogether.
+    pub fn hides(self, stamp: Stamp) -> bool {
+        stamp <= self.through
+    }
+
     /// Takes from a later page what the erased life left in it. `None` if the page is then needless.
     /// `has_begun` says whether an earlier page of the object was kept.
     pub fn clean(self, mut page: ObjectPage, has_begun: &mut bool) -> Option<ObjectPage> {
@@ -40,27 +46,39 @@ pub struct ErasureFiles(pub Vec<String>);
 
 impl Archive {
     pub async fn list_erasures(&self) -> Result<ErasureFiles> {
-        self.store.all_under(ERASED).await.map(ErasureFiles)
+        let mut names = BTreeSet::from_iter(self.store.all_under(ERASED).await?);
+        for one in self.each() {
+            let index = one.read_if_sound::<Vec<String>>(ERASURES.into()).await?;
+            names.extend(index.into_iter().flatten());
+        }
+        Ok(ErasureFiles(names.into_iter().collect()))
     }
 
-    /// They must be of a store under the same key, which the ids' pseudonyms come from.
+    /// They must be of a store under the same key, which the ids' pseudonyms come from. Each store's index
+    /// is written anew. If two writers race, it lacks one's erasure until the next.
     pub async fn add_erasures(&self, ErasureFiles(names): ErasureFiles) -> Result<()> {
-        let own = self.store.all_under(ERASED).await?;
-        let new = names.into_iter().filter(|name| own.binary_search(name).is_err());
-        let writes = stream::iter(new).map(|name| self.write(name, &()));
-        writes.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+        for one in self.each() {
+            let ErasureFiles(mut all) = one.list_erasures().await?;
+            let new = Vec::from_iter(names.iter().filter(|it| all.binary_search(it).is_err()));
+            let writes = stream::iter(new.clone()).map(|name| one.write(name.clone(), &()));
+            writes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+            all.extend(new.into_iter().cloned());
+            if !all.is_empty() {
+                one.write(ERASURES.into(), &all).await?;
+            }
+        }
+        Ok(())
     }
 
     /// By pseudonym.
     pub(crate) async fn erasures(&self) -> Result<BTreeMap<String, Erasure>> {
         let parse = |name: &str| {
-            let (id, rest) = name.split_once('-')?;
+            let (id, rest) = name.strip_prefix(ERASED)?.strip_prefix('/')?.split_once('-')?;
             let [run, micros, version] = numbers(rest)?;
             Some((id.to_owned(), Stamp { run: run.try_into().ok()?, micros }, Version(version)))
         };
         let mut erased = BTreeMap::<_, Erasure>::new();
-        for (id, stamp, version) in
-            self.store.list(ERASED).await?.files.iter().filter_map(|it| parse(&it.name))
+        for (id, stamp, version) in self.list_erasures().await?.0.iter().filter_map(|it| parse(it))
         {
             let all = erased.entry(id).or_default();
             *all = Erasure { through: stamp.max(all.through), version: version.max(all.version) };
@@ -77,7 +95,14 @@ impl Reader {
         let Stamp { run, micros } = erasure.through.max(Stamp { micros: now.0, ..last_run });
         let (id, version) = (self.archive.pseudonym(object), erasure.version.0);
         let file = format!("{ERASED}/{id}-{run}-{micros}-{version}");
-        self.archive.write(file.clone(), &()).await.map(|()| file)
+        self.archive.add_erasures(ErasureFiles(vec![file.clone()])).await?;
+        for one in self.archive.each() {
+            ensure!(
+                one.list_erasures().await?.0.contains(&file),
+                "a store did not keep the erasure"
+            );
+        }
+        Ok(file)
     }
 
     pub fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {

@@ -11,8 +11,8 @@
 //! |---|---|
 //! | `store`, `key`, `archive`, `stores` | Reaching a store, its sealed files, and several stores as one |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
-//! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber`, `patrol` | A leader's part: log files, their charters, bases, retention and reading back |
-//! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
+//! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber`, `patrol`, `renewal` | A leader's part: log files, their charters, bases, retention, reading back and outlasting expiry |
+//! | `reader`, `windows`, `erasures`, `lost_shards` | One shard as of a stamp, the times that can be restored, hidden ids, and what a partial cut leaves out |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
 
 mod archive;
@@ -23,11 +23,13 @@ mod erasures;
 mod history;
 mod key;
 mod listing;
+mod lost_shards;
 mod moment;
 mod names;
 mod object;
 mod patrol;
 mod reader;
+mod renewal;
 mod scrubber;
 mod shipper;
 mod store;
@@ -42,6 +44,7 @@ pub use self::cut::Cut;
 pub use self::erasures::{Erasure, ErasureFiles};
 pub use self::history::{History, PastVersion};
 pub use self::key::Key;
+pub use self::lost_shards::Absence;
 pub use self::moment::{Moment, NoZone, RunMoment};
 pub use self::object::FoundObject;
 pub use self::patrol::Patrol;

@@ -1,15 +1,27 @@
-//! Which files one shard has, and which stamps they cover.
+//! Which files a store and each of its shards have, and which stamps they cover.
+
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::ShardId;
 
 use crate::archive::Archive;
-use crate::names::{BaseName, Hour, LogName};
+use crate::names::{BaseName, CHARTERS, CharterName, Hour, LogName, SHARDS};
 use crate::store::Listed;
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
 impl Archive {
+    pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {
+        let folders = self.store.list(SHARDS).await?.folders;
+        Ok(folders.iter().filter_map(|name| name.parse().ok().map(ShardId)).collect())
+    }
+
+    pub(crate) async fn charters(&self) -> Result<BTreeSet<CharterName>> {
+        let files = self.store.list(CHARTERS).await?.files;
+        Ok(files.iter().filter_map(|file| CharterName::parse(&file.name)).collect())
+    }
+
     /// Of all runs, oldest first.
     pub(crate) async fn bases(&self, shard: ShardId) -> Result<Vec<BaseName>> {
         let files = self.store.list(&BaseName::indexes(shard)).await?.files;

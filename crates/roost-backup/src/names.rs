@@ -8,6 +8,7 @@ pub const IDENTITY: &str = "roost-backup.json";
 pub const SHARDS: &str = "shards";
 pub const CHARTERS: &str = "charters";
 pub const ERASED: &str = "erased";
+pub const ERASURES: &str = "erasures";
 pub const DAMAGED: &str = "damaged";
 pub const STORES: &str = "stores";
 pub const LAST_CUT: &str = "last-cut";

@@ -35,7 +35,7 @@ impl Reader {
     ) -> Result<FoundObject> {
         let at = self.stamp(at).await?;
         let (erasure, mut has_begun) = (self.erasure(key), false);
-        if erasure.is_some_and(|erasure| at <= erasure.through) {
+        if erasure.is_some_and(|erasure| erasure.hides(at)) {
             bail!("{key:?} has been erased from the backup since then");
         }
         let mut search = Search::new(self, key, at, map);
@@ -110,7 +110,9 @@ impl<'a> Search<'a> {
         if !self.views.contains_key(&shard) {
             let loaded = match self.reader.load(shard, self.at, &self.spaces).await {
                 // Only the whole cut shows whether the shard had yet to join.
-                Err(error) if error.is::<Unrestorable>() && !self.reader.lost.contains(&shard) => {
+                Err(error)
+                    if error.is::<Unrestorable>() && !self.reader.lost.contains_key(&shard) =>
+                {
                     match self.reader.plan_all(self.at).await {
                         Ok(charter) if !charter.shards.contains(&shard) => {
                             (empty(shard), charter.number)

@@ -14,8 +14,9 @@ use crate::archive::{Archive, BadFile, Charter, on_any_core};
 use crate::base::{BaseIndex, BasePart};
 use crate::erasures::Erasure;
 use crate::listing::chain;
+use crate::lost_shards::Absence;
 use crate::moment::{Moment, RunMoment};
-use crate::names::{BaseName, CHARTERS, CharterName, LogName, SHARDS};
+use crate::names::{BaseName, CHARTERS, CharterName, LogName};
 use crate::shipper::LogFile;
 use crate::store::FILE_BYTES;
 use crate::{REQUESTS_AT_ONCE, Stamp};
@@ -31,10 +32,8 @@ pub struct Reader {
     pub(crate) erased: BTreeMap<String, Erasure>,
     /// If set, times are those of this run alone.
     only_run: Option<u32>,
-    /// One of the stores that the backup has had cannot be read, so any shard may lack any time.
-    lacks_a_store: bool,
     /// Shards that have no say in which times can be restored, since they or their store are lost.
-    pub(crate) lost: BTreeSet<ShardId>,
+    pub(crate) lost: BTreeMap<ShardId, Absence>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
     /// A shard that had no entry for long around a time that was read, and from when to when.
@@ -101,8 +100,7 @@ impl Reader {
             archive,
             erased,
             only_run: None,
-            lacks_a_store: false,
-            lost: BTreeSet::new(),
+            lost: BTreeMap::new(),
             bad: Mutex::default(),
             silence: Mutex::default(),
             disagreement: Mutex::default(),
@@ -116,50 +114,8 @@ impl Reader {
         Self { only_run, ..self }
     }
 
-    #[must_use]
-    pub fn lacking_a_store(self, lacks_a_store: bool) -> Self {
-        Self { lacks_a_store, ..self }
-    }
-
-    pub async fn cluster(&self) -> Result<String> {
-        self.archive.cluster().await
-    }
-
-    /// For a partial cut at `at`, or for the latest if that is [`Moment::END`]. It leaves out the shards
-    /// that have had no part in that time's run. Shards change stores, so if one is lost, it also leaves
-    /// out those that the others lack at that time.
-    pub async fn without_lost_shards(mut self, at: Moment) -> Result<Self> {
-        let stamp = match self.stamp(at).await {
-            // Whatever reads that time says so.
-            Err(error) if error.is::<Unrestorable>() => return Ok(self),
-            stamp => stamp?,
-        };
-        let mut starts = self.first_bases().await?;
-        starts.retain(|(start, _)| start.run == stamp.run);
-        let last_start = starts.iter().map(|it| it.0).rfind(|it| *it <= stamp).unwrap_or_default();
-        for shard in self.newest_charter().await?.shards {
-            let mut is_lost = starts.iter().all(|it| it.1 != shard);
-            if self.lacks_a_store
-                && let Err(error) = self.plan(shard, stamp).await
-            {
-                is_lost = match error.downcast()? {
-                    // If it ended after all others had begun here, it shares a time with them.
-                    Unrestorable::Ends(_, end) => end.0 < last_start.micros,
-                    // A shard returns from another store with a base. Without one, a file is missing.
-                    Unrestorable::Gap { .. } => {
-                        let bases = self.archive.bases(shard).await?;
-                        bases.iter().any(|it| it.stamp > stamp && it.stamp.run == stamp.run)
-                    }
-                    _ => true,
-                };
-            }
-            self.lost.extend(is_lost.then_some(shard));
-        }
-        Ok(self)
-    }
-
-    pub fn lost(&self) -> &BTreeSet<ShardId> {
-        &self.lost
+    pub fn cluster(&self) -> &str {
+        &self.archive.cluster
     }
 
     /// How an operator names what this reader gives for that time.
@@ -167,35 +123,31 @@ impl Reader {
         RunMoment { at, run: self.only_run }
     }
 
-    /// What an operator should know of reads that have succeeded.
-    pub fn warnings(&self) -> Vec<String> {
+    /// What an operator should know of reads that gave the right answer.
+    pub fn remarks(&self) -> Vec<String> {
         let silence = self.silence.lock().map(|(shard, from, to)| {
             format!(
                 "shard {shard} made no entry from {from} to {to}, so it is as it was at the first. \
                  It may have been stopped, or the cluster's time may have leapt"
             )
         });
-        let disagreement = self.disagreement.lock().map(|[sender, receiver]| {
-            format!(
-                "this is not one state: shards {sender} and {receiver} disagree on what had passed \
-                 between them, as they do once a cluster has lost writes. A message or a moving \
-                 object may be missing, or there twice"
-            )
-        });
         let spared = |bad| format!("{bad}, but others had all that it held");
-        self.bad.lock().values().map(spared).chain(silence).chain(disagreement).collect()
+        self.bad.lock().values().map(spared).chain(silence).collect()
+    }
+
+    /// Two shards that were read, and that disagree on what had passed between them.
+    pub fn disagreement(&self) -> Option<[ShardId; 2]> {
+        *self.disagreement.lock()
     }
 
     pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {
-        let folders = self.archive.store.list(SHARDS).await?.folders;
-        let shards = folders.iter().filter_map(|name| name.parse().ok().map(ShardId));
-        Ok(shards.filter(|shard| !self.lost.contains(shard)).collect())
+        Ok(&self.archive.shards().await? - &self.lost())
     }
 
     pub(crate) async fn charters(&self) -> Result<BTreeSet<CharterName>> {
-        let files = self.archive.store.list(CHARTERS).await?.files;
-        let names = files.iter().filter_map(|file| CharterName::parse(&file.name));
-        Ok(names.filter(|name| !self.bad.lock().contains_key(&name.file())).collect())
+        let mut names = self.archive.charters().await?;
+        names.retain(|name| !self.bad.lock().contains_key(&name.file()));
+        Ok(names)
     }
 
     pub async fn charter(&self, number: u64) -> Result<Charter> {
@@ -258,7 +210,7 @@ impl Reader {
     }
 
     /// Of each shard in each run, in order.
-    async fn first_bases(&self) -> Result<Vec<(Stamp, ShardId)>> {
+    pub(crate) async fn first_bases(&self) -> Result<Vec<(Stamp, ShardId)>> {
         let list = async |shard| {
             let mut bases = self.archive.bases(shard).await?;
             bases.dedup_by_key(|it| it.stamp.run);
@@ -311,7 +263,7 @@ impl Reader {
 
     /// The charter of the whole cut, with every shard that has a part in it. Any other was empty then.
     pub(crate) async fn plan_all(&self, at: Stamp) -> Result<Charter> {
-        self.plan_all_but(&self.lost, at).await
+        self.plan_all_but(&self.lost(), at).await
     }
 
     /// The shards whose logs end before `at`, and when each does.
@@ -360,7 +312,7 @@ impl Reader {
     }
 
     /// A shard that is not yet in use takes a base only if it has never held anything.
-    async fn joined_after(&self, shard: ShardId, at: Stamp) -> Result<bool> {
+    pub(crate) async fn joined_after(&self, shard: ShardId, at: Stamp) -> Result<bool> {
         let bases = self.archive.bases(shard).await?;
         match bases.iter().find(|base| base.stamp > at && base.stamp.run == at.run) {
             Some(next) => Ok(!self.charter(next.charter).await?.shards.contains(&shard)),

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use roost_core::codec;
+use roost_core::ids::ShardId;
 use serde::de::DeserializeOwned;
 
+use crate::Stamp;
 use crate::archive::{Archive, BadFile, Flaw};
 use crate::moment::Moment;
-use crate::names::DAMAGED;
+use crate::names::{DAMAGED, Hour};
 use crate::reader::Reader;
 
 /// For one round. A shard writes about 17 files between two, unless it is very busy.
@@ -44,6 +46,15 @@ pub(crate) struct StoredFile {
 }
 
 impl StoredFile {
+    pub fn alone(name: String, bytes: u64) -> Self {
+        Self { unit: name.clone(), name, bytes }
+    }
+
+    /// Stands for a missing log file, of whose name only the start is known.
+    pub fn log_after(shard: ShardId, after: Stamp) -> Self {
+        Self::alone(format!("{}/{}-", Hour::of(after).folder(shard), after.micros), 0)
+    }
+
     pub fn mark(&self) -> String {
         format!("{DAMAGED}/{}", self.name.replace('/', "_"))
     }

@@ -34,11 +34,8 @@ impl Archive {
 
     /// From now on, this one reads and writes that store too.
     pub async fn include(&mut self, other: Self) -> Result<()> {
-        let theirs = other.cluster().await?;
-        ensure!(
-            theirs == self.cluster().await?,
-            "it holds the backup of another cluster, {theirs:?}"
-        );
+        let theirs = &other.cluster;
+        ensure!(*theirs == self.cluster, "it holds the backup of another cluster, {theirs:?}");
         self.store.include(other.store);
         Ok(())
     }

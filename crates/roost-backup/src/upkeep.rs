@@ -2,6 +2,7 @@
 //!
 //! So a gap mends in the same way whether entries were never shipped or their file has gone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,7 +18,7 @@ use crate::reader::Reader;
 use crate::scrubber::{Scrubber, StoredFile};
 use crate::windows::Window;
 
-const LONGEST_BETWEEN_BASES: Duration = Duration::from_hours(24);
+pub(crate) const LONGEST_BETWEEN_BASES: Duration = Duration::from_hours(24);
 /// A base is due once the log since the last is this large as stored, and twice as large as that base.
 const LOG_BYTES_PER_BASE: u64 = 16 << 20;
 /// What fetching a file costs a reader, counted as bytes.
@@ -76,12 +77,22 @@ impl Upkeep {
             }
             index => index?.len() <= parts.len(),
         };
+        let (_, unbroken_to) = chain(logs.iter().map(|(log, _)| (*log, ())), base.stamp, shipped);
+        if unbroken_to < shipped {
+            // Or the patrol would take the hole for a new one.
+            scrubber.note_damage(StoredFile::log_after(shard, unbroken_to));
+        }
         scrubber.write_marks(archive).await;
-        let sound_logs = logs.iter().filter(|(log, _)| !scrubber.is_damaged(&log.file(shard)));
+        let charters = BTreeSet::from_iter(archive.charters().await?.iter().map(|it| it.number));
+        let is_sound = |log: &LogName| {
+            charters.contains(&log.charter) && !scrubber.is_damaged(&log.file(shard))
+        };
+        let sound_logs = logs.iter().filter(|(log, _)| is_sound(log));
         let (_, reached) = chain(sound_logs.map(|(log, _)| (*log, ())), base.stamp, shipped);
         let is_restorable = reached >= shipped
             && !stored_parts.iter().any(|part| scrubber.is_damaged(&part.name))
-            && has_all_parts;
+            && has_all_parts
+            && charters.contains(&base.charter);
         let base_bytes: u64 = parts.iter().map(|file| file.bytes).sum();
         let log_bytes: u64 = logs.iter().map(|(_, file)| file.bytes + FILE_COST_BYTES).sum();
         let wants_base = !is_restorable
@@ -92,10 +103,7 @@ impl Upkeep {
         let written =
             logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
         // While any shard is stuck or lost, the others must keep their parts of the last whole cut.
-        let last_cut = match archive.examine::<Stamp>(LAST_CUT.into(), 0).await {
-            Err(error) if error.is::<BadFile>() => Stamp::default(),
-            stamp => stamp?,
-        };
+        let last_cut = archive.last_cut().await?;
         let horizon = now.min(written.unwrap_or_default()).min(Moment(last_cut.micros)).minus(keep);
         let is_old = |stamp: &Stamp| stamp.micros <= horizon.0 && *stamp <= last_cut;
         let keeps_from = bases.iter().map(|base| base.stamp).rfind(is_old);
@@ -110,6 +118,13 @@ impl Upkeep {
 }
 
 impl Archive {
+    pub(crate) async fn last_cut(&self) -> Result<Stamp> {
+        match self.examine(LAST_CUT.into(), 0).await {
+            Err(error) if error.is::<BadFile>() => Ok(Stamp::default()),
+            stamp => stamp,
+        }
+    }
+
     /// Lets retention go on, if some time since `from` can be restored. It lists every shard's files, so
     /// one leader does it for all.
     pub async fn note_last_cut(&self, run: u32, from: Moment) -> Result<()> {

@@ -107,7 +107,7 @@ impl Reader {
         }
         let mut windows = Vec::from_iter((!joined.is_empty()).then_some(within));
         let founding = joined.values().min().copied();
-        for (shard, joined) in joined.into_iter().filter(|(it, _)| !self.lost.contains(it)) {
+        for (shard, joined) in joined.into_iter().filter(|(it, _)| !self.lost.contains_key(it)) {
             let extents = extents.get(&shard).into_iter().flatten();
             let empty_base = extents.clone().rfind(|it| it.from == it.to && it.charter < joined);
             let mut own = chains(extents.filter(|it| charters.binary_search(&it.charter).is_ok()));
@@ -175,7 +175,7 @@ impl Reader {
         }
         let newest =
             self.runs().await?.pop().ok_or_else(|| anyhow!("the store has no base yet"))?;
-        for shard in &self.newest_charter().await?.shards - &self.lost {
+        for shard in &self.newest_charter().await?.shards - &self.lost() {
             if self.usable_bases(shard).await?.iter().all(|it| it.stamp.run != newest.run) {
                 bail!("no time can be restored: {}", Unrestorable::NoBase(shard));
             }

@@ -17,6 +17,16 @@ use crate::output::printable;
 pub enum Doubt {
     /// Tenants' keys will stop signing for servers, which may rely on them
     KeysForUsersOnly,
+    /// An id's data may stay where `roost backup erase` does not reach
+    KeptCopies,
+    /// An export's release may be later than its data
+    LaterRelease,
+    /// A partial export would leave out a shard because files of the backup are missing
+    MissingFiles,
+    /// Files outside a confinement may keep what the object had before it
+    OldBytes,
+    /// The objects are not all of one moment
+    TornCut,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
 }

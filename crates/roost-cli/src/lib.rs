@@ -199,7 +199,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
             return roost_bench::run(args);
         }
         Command::Fault(args) => block_on(fault::run(args)),
-        Command::Move(args) => block_on(objects::placement::run(args)),
+        Command::Move(args) => block_on(objects::placement::run(args, doubts)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
         Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args, doubts)),
         Command::UpgradeFolder(args) => upgrade_folder::run(args, app),
@@ -218,10 +218,10 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Unblock(args) => block_on(block::unblock(args)),
         Command::Export(args) => block_on(backup::export::run(args, doubts)),
         Command::Import(args) => block_on(backup::import::run(args)),
-        Command::Backup(args) => block_on(backup::continuous::control::run(args)),
-        Command::Get(args) => block_on(backup::continuous::get::run(args)),
-        Command::History(args) => block_on(backup::continuous::history::run(args)),
-        Command::Restore(args) => block_on(backup::continuous::restore::run(args)),
+        Command::Backup(args) => block_on(backup::continuous::control::run(args, doubts)),
+        Command::Get(args) => block_on(backup::continuous::get::run(args, doubts)),
+        Command::History(args) => block_on(backup::continuous::history::run(args, doubts)),
+        Command::Restore(args) => block_on(backup::continuous::restore::run(args, doubts)),
         Command::Token(args) => security::token::run(args),
         Command::Key(args) => block_on(security::keys::run(args)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),

@@ -46,6 +46,10 @@ impl BackupPlan {
         [None].into_iter().chain((0..self.others.len()).map(Some))
     }
 
+    pub fn has_store(&self, store: &Address) -> bool {
+        self.stores().any(|other| self.address_of(other) == store)
+    }
+
     pub fn address_of(&self, other: Option<usize>) -> &Address {
         other.map_or(&self.store, |other| &self.others[other].store)
     }
@@ -134,6 +138,13 @@ impl ClusterConfig {
 
     pub fn plans_from_last(&self) -> impl Iterator<Item = &BackupPlan> {
         self.changes_after(0).iter().rev().filter_map(plan_in)
+    }
+
+    /// If so, the store may have erasures from before the ledger kept them.
+    pub fn has_upgraded_since_using(&self, store: &Address) -> bool {
+        let changes = self.changes_after(0).iter();
+        let mut since = changes.skip_while(|it| plan_in(it).is_none_or(|it| !it.has_store(store)));
+        since.any(|it| matches!(it, ConfigChange::Map(MapChange::RaiseWireVersion(_))))
     }
 
     pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {

@@ -181,8 +181,8 @@ impl ContinuousBackup {
         });
         let version_floor =
             read.map_err(|error| format!("{:#}", at_once(reader.explain(at, error))))?;
-        if let Some(doubt) = reader.warnings().into_iter().find(|it| it.contains("not one state")) {
-            return Err(doubt);
+        if let Some([sender, receiver]) = reader.disagreement() {
+            return Err(format!("this is not one state: shards {sender} and {receiver} disagree"));
         }
         let (id, cluster, time) = (FileId(at.0), ClusterId(sim.seed.0), at.timestamp());
         Ok(Backup { id, cluster, time, version_floor, objects, doubts: Default::default() })

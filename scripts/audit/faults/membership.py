@@ -37,7 +37,7 @@ def lose_a_confined_copy(stage: Stage) -> None:
     cluster, site = stage.cluster, stage.one_site()
     log, secret = f"log/confined@{site[0].site}", "qzjxkvbwpgfmhdyc"
     allowed = cluster.nearest_sites(site[0])
-    cluster.move(log, "--confine", ",".join(allowed))
+    cluster.move(log, "--accept", "old-bytes", "--confine", ",".join(allowed))
     outsider = next(node for node in cluster.nodes if node.site not in allowed)
     stage.user(outsider).write(log, "append", value=secret)
     with stage.repeating(lambda user: user.read(log, "read"), [outsider]):

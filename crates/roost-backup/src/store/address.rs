@@ -12,6 +12,8 @@ use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
+use super::answers::CheckingConnector;
+
 const S3: &str = "s3://";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ impl Access {
         let retry_timeout = Duration::from_secs(5);
         let mut bucket = AmazonS3Builder::new()
             .with_bucket_name(name)
+            .with_http_connector(CheckingConnector)
             .with_client_options(options.with_allow_http(true))
             .with_retry(RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() });
         // The client panics at what it cannot put in a URL or a header.

@@ -119,6 +119,8 @@ mod tests {
     use super::*;
     use crate::Store;
 
+    const PROXYS_PAGE: &str = "<html><body><h1>Back soon</h1></body></html>";
+
     fn store_at(server: &TcpListener) -> Store {
         let variable = |name: &str| match name {
             "AWS_ENDPOINT_URL_S3" => Some(format!("http://{}", server.local_addr().unwrap())),
@@ -141,6 +143,63 @@ mod tests {
              Last-Modified: Tue, 05 Jan 2027 09:30:00 GMT\r\n\r\n"
         );
         connection.write_all(head.as_bytes()).await.unwrap();
+    }
+
+    /// A store whose server gives these answers in turn, whatever it is asked.
+    async fn store_that_answers(status: u16, bodies: &[&str]) -> Store {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let head =
+            format!("HTTP/1.1 {status} Any\r\nETag: 1\r\nConnection: close\r\nContent-Length:");
+        let replies = bodies.iter().map(|body| format!("{head} {}\r\n\r\n{body}", body.len()));
+        let (store, replies) = (store_at(&server), Vec::from_iter(replies));
+        tokio::spawn(async move {
+            for reply in replies.iter().cycle() {
+                let mut connection = next_request(&server).await;
+                connection.write_all(reply.as_bytes()).await.unwrap();
+                _ = tokio::io::copy(&mut connection, &mut tokio::io::sink()).await;
+            }
+        });
+        store
+    }
+
+    #[tokio::test]
+    async fn a_listing_is_whole_or_an_error() {
+        let page = |name: &str, rest: &str| {
+            format!(
+                "<?xml version=\"1.0\"?><ListBucketResult xmlns=\"s3\"><Contents><Key>f/{name}</Key>\
+                 <Size>1</Size><LastModified>2027-01-05T09:30:00Z</LastModified></Contents>{rest}\
+                 </ListBucketResult>"
+            )
+        };
+        let [cut, ends] = [true, false].map(|it| format!("<IsTruncated>{it}</IsTruncated>"));
+        let first = page("a", &format!("{cut}<NextContinuationToken>t</NextContinuationToken>"));
+        let last = page("b", &format!("<Prefix>f/</Prefix>{ends}"));
+        let list = async |pages: &[&str]| store_that_answers(200, pages).await.all_under("f").await;
+        assert_eq!(list(&[&first, &last]).await.unwrap(), ["f/a", "f/b"]);
+        for bad in [
+            &page("b", &format!("{cut}<NextMarker>f/b</NextMarker>")),
+            &page("b", &format!("{cut}<NextContinuationToken/>")),
+            &page("b", &format!("<Prefix>g/</Prefix>{ends}")),
+            &page("b", ""),
+            &last[..last.len() - 20],
+            PROXYS_PAGE,
+            "",
+        ] {
+            assert!(list(&[bad]).await.is_err() && list(&[&first, bad]).await.is_err(), "{bad}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proxys_page_passes_for_no_absence_upload_or_delete() {
+        let no_such_key = "<Error><Code>NoSuchKey</Code></Error>";
+        assert_eq!(store_that_answers(404, &[no_such_key]).await.get("f").await.unwrap(), None);
+        store_that_answers(200, &[""]).await.put("f", Vec::new()).await.unwrap();
+        for (status, body) in [(404, PROXYS_PAGE), (404, ""), (200, PROXYS_PAGE)] {
+            let store = store_that_answers(status, &[body]).await;
+            assert!(!matches!(store.get("f").await, Ok(None)));
+            assert!(store.put("f", Vec::new()).await.is_err());
+            assert!(store.delete(vec!["f".into()]).await.is_err());
+        }
     }
 
     /// The clock is paused only for this, or it would also leap whenever the sockets were waited for.

@@ -25,7 +25,6 @@ use tokio::sync::{Semaphore, oneshot};
 use super::{IfPresent, Listed, Listing, NoBackup};
 use crate::key::random;
 use crate::moment::Moment;
-use crate::names::IDENTITY;
 
 const CALLS_AT_ONCE: usize = 16;
 /// A call is then given up, since the path may lead to a new mount. It keeps its thread, so this doubles with
@@ -47,7 +46,7 @@ struct Turns {
 pub(super) struct Folder {
     path: PathBuf,
     turns: Arc<Turns>,
-    pub expects_identity: bool,
+    pub expected_file: Option<Arc<str>>,
 }
 
 impl Folder {
@@ -55,7 +54,7 @@ impl Folder {
         let unused =
             Arc::new(Turns { free: Semaphore::new(CALLS_AT_ONCE).into(), threads: 0.into() });
         let turns = TURNS.lock().entry(path.into()).or_insert(unused).clone();
-        Self { path: path.into(), turns, expects_identity: false }
+        Self { path: path.into(), turns, expected_file: None }
     }
 
     pub async fn get(&self, name: String) -> Result<Option<Vec<u8>>> {
@@ -116,8 +115,8 @@ impl Folder {
     fn open_root(&self) -> Result<OwnedFd> {
         let open = || {
             let root = openat(CWD, &self.path, FOLDER, Mode::empty())?;
-            if self.expects_identity {
-                statat(&root, IDENTITY, AtFlags::empty())?;
+            if let Some(file) = &self.expected_file {
+                statat(&root, &**file, AtFlags::empty())?;
             }
             Ok(root)
         };
@@ -218,7 +217,7 @@ mod tests {
     use rustix::fs::mkfifoat;
 
     use super::*;
-    use crate::names::ERASED;
+    use crate::names::{ERASED, IDENTITY};
     use crate::{Access, Address, Archive, Key, Reader, Store};
 
     async fn claim(path: &Path) -> Archive {

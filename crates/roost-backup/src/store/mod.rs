@@ -3,6 +3,7 @@
 //! A file or a listing is given whole, shown to be absent, or an error. No error passes for absence.
 
 mod address;
+mod answers;
 mod bucket;
 mod folder;
 mod traffic;
@@ -130,17 +131,22 @@ impl Store {
         Self(vec![Place { files: Files::Bucket(Bucket::in_memory()), traffic: None }])
     }
 
-    /// From now on, a folder without the backup's identity is away. It is neither empty nor writable.
-    pub(crate) fn expect_identity(&mut self) {
+    /// From now on, a folder without that file is away. It is neither empty nor writable.
+    pub(crate) fn expect(&mut self, file: &str) {
         for place in &mut self.0 {
             if let Files::Folder(folder) = &mut place.files {
-                folder.expects_identity = true;
+                folder.expected_file = Some(file.into());
             }
         }
     }
 
     pub(crate) fn include(&mut self, other: Self) {
         self.0.extend(other.0);
+    }
+
+    /// The several that it may have been made of.
+    pub(crate) fn each(&self) -> impl Iterator<Item = Self> {
+        self.0.iter().map(|place| Self(vec![place.clone()]))
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {

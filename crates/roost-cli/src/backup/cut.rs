@@ -4,10 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use roost_client::Target;
+use roost_config::ClusterConfig;
 use roost_core::owner::backup::{CUT_LIFETIME, Epoch, LONGEST_BARRIER, Order};
 use roost_core::time::Timestamp;
 
+use super::running_releases::RunningReleases;
 use super::shards::{PATIENCE, PAUSE, Shards};
+use crate::doubts::{Doubt, Doubts};
 use crate::operator::random_bytes;
 use crate::remote::Remote;
 use crate::status::Outage;
@@ -19,6 +22,8 @@ const FEWEST_TRIES: u32 = 4;
 /// A shard that has not heard by then lets the cut go by itself.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
+const DEPLOYED_MEANWHILE: &str = "an app was deployed around each cut that was tried, so the file's release may be from after its data";
+
 pub struct Cut {
     pub shards: Shards,
     pub epoch: Epoch,
@@ -27,8 +32,14 @@ pub struct Cut {
 
 impl Cut {
     /// The cut has every write that was acknowledged before this call. If it `may_be_partial`, it is
-    /// of the shards that serve.
-    pub async fn take(target: &Target, may_be_partial: bool) -> Result<Self> {
+    /// of the shards that serve. Its configuration has the releases that ran at the cut, for the one
+    /// `tenant` or for all.
+    pub async fn take(
+        target: &Target,
+        may_be_partial: bool,
+        tenant: Option<&str>,
+        doubts: &Doubts,
+    ) -> Result<Self> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
             let (remote, missing) = match may_be_partial {
@@ -41,15 +52,26 @@ impl Cut {
             // Two exports that begin at once must not share a cut, or one would release the other's.
             let epoch = Epoch(highest.0 + 1 + u64::from(u32::from_le_bytes(random_bytes()?)));
             let mut cut = Self { shards, epoch, time };
-            match cut.make(target, tries).await {
-                Ok(true) => return Ok(cut),
-                made => {
-                    cut.release().await;
-                    made?;
-                }
-            }
+            let releases = releases_in(&cut.shards.remote.config, tenant);
+            let mut made = cut.make(target, tries).await;
             tries += 1;
             let may_try = tries < FEWEST_TRIES || began.elapsed() < PATIENCE;
+            if matches!(made, Ok(true))
+                && releases_in(&cut.shards.remote.config, tenant) != releases
+            {
+                made = match may_try {
+                    true => Ok(false),
+                    false => {
+                        doubts.raise(Doubt::LaterRelease, DEPLOYED_MEANWHILE);
+                        doubts.settle().map(|()| true)
+                    }
+                };
+            }
+            if matches!(made, Ok(true)) {
+                return Ok(cut);
+            }
+            cut.release().await;
+            made?;
             ensure!(may_try, "the cluster is too slow or unsettled to be cut");
             // Lets the writes that waited through, and parts exports that overtook each other.
             tokio::time::sleep(PAUSE.mul_f64(1.0 + fastrand::f64())).await;
@@ -108,4 +130,10 @@ impl Cut {
         let release = self.shards.order(Order::ReleaseCut(self.epoch));
         _ = tokio::time::timeout(RELEASE_TIMEOUT, release).await;
     }
+}
+
+fn releases_in(config: &ClusterConfig, only: Option<&str>) -> Vec<(String, RunningReleases)> {
+    let apps = config.apps.iter().filter(|(tenant, _)| only.is_none_or(|it| it == *tenant));
+    let deployed = apps.filter(|(_, app)| app.live.is_some());
+    deployed.map(|(tenant, app)| (tenant.clone(), RunningReleases::of(app))).collect()
 }

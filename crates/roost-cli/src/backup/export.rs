@@ -64,24 +64,27 @@ pub async fn run(
     let filter = Filter { tenant, class };
     if let Some(folder) = set_aside {
         let dir = target.dir.as_deref();
-        let write = async |sink| export_set_aside::write(&folder, dir, filter, sink).await;
+        let write =
+            async |sink| export_set_aside::write((&folder, dir), filter, &keys, sink, doubts).await;
         return write_to(&file, plain, write).await;
     }
     if let Some((store, when)) = from.zip(at) {
-        let mut reader = keys.reader(&store, target.dir.as_deref()).await?;
+        let (mut reader, lost_stores) =
+            keys.reader_and_lost_stores(&store, target.dir.as_deref()).await?;
         let now = own_time()?;
         if partial {
-            reader = when.leave_out_lost_shards(reader, now).await?;
+            reader = when.leave_out_lost_shards(reader, now, !lost_stores.is_empty()).await?;
         }
         let (reader, at) = when.resolve(reader, now).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
-        let extent = export_past::Extent::find(&reader, (when, at), partial).await?;
+        let extent = export_past::Extent::find(&reader, (when, at), partial, lost_stores).await?;
         let at = extent.at;
-        let write = async |sink| match export_past::write((&reader, extent), filter, sink).await {
-            Err(error) => Err(reader.explain(at, error).await),
-            written => written,
-        };
+        let write =
+            async |sink| match export_past::write((&reader, extent), filter, sink, doubts).await {
+                Err(error) => Err(reader.explain(at, error).await),
+                written => written,
+            };
         return write_to(&file, plain, write).await;
     }
     let (remote, outage) = Outage::connect(target.clone()).await?;
@@ -96,7 +99,7 @@ pub async fn run(
         false => ErasedIds::read(&remote, &keys, partial && !outage.is_empty(), doubts).await?,
     };
     doubts.settle()?;
-    let write = async |sink| export(&target, partial, filter, &erased, sink).await;
+    let write = async |sink| export(&target, partial, filter, &erased, sink, doubts).await;
     write_to(&file, plain, write).await
 }
 
@@ -128,9 +131,10 @@ async fn export(
     filter: Filter,
     erased: &ErasedIds,
     sink: Sink,
+    doubts: &Doubts,
 ) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
-    let take = Cut::take(target, may_be_partial);
+    let take = Cut::take(target, may_be_partial, filter.tenant.as_deref(), doubts);
     let cut = tokio::select! {
         cut = take => cut.context("cannot cut the cluster")?,
         () = stop.arrive() => bail!(INTERRUPTED),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use roost_backup::{Cut, Moment, Reader, Unrestorable};
+use roost_backup::{Address, Cut, Moment, Reader, Unrestorable};
 use roost_config::{Bundle, ClusterConfig};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
@@ -12,11 +12,14 @@ use roost_node::admin::backup::Record;
 use roost_node::admin::releases::{file_in_rows, file_key};
 
 use super::continuous::get::data_in;
-use super::continuous::{USUAL_SPREAD, When, check_class_names, config_of, print_warnings};
+use super::continuous::{
+    USUAL_SPREAD, When, check_class_names, config_of, doubt_torn_cut, print_remarks,
+};
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use crate::apps::Files;
+use crate::doubts::{Doubt, Doubts};
 use crate::status::Outage;
 
 /// Which shards are exported, and as of when.
@@ -24,6 +27,7 @@ pub struct Extent {
     pub at: Moment,
     missing: BTreeSet<ShardId>,
     lacks_writes_until: Option<Moment>,
+    lost_stores: Vec<Address>,
 }
 
 impl Extent {
@@ -33,11 +37,12 @@ impl Extent {
         reader: &Reader,
         (when, mut at): (When, Moment),
         may_be_partial: bool,
+        lost_stores: Vec<Address>,
     ) -> Result<Self> {
         let newest = if when.is_latest() { reader.latest(at).await?.1 } else { at };
         let lacks_writes_until = Some(newest).filter(|it| it.since(at) > USUAL_SPREAD);
         if !may_be_partial {
-            return Ok(Self { at, missing: BTreeSet::new(), lacks_writes_until });
+            return Ok(Self { at, missing: BTreeSet::new(), lacks_writes_until, lost_stores });
         }
         if lacks_writes_until.is_some() {
             let ends = reader.ended_before(newest).await?.into_values();
@@ -47,19 +52,28 @@ impl Extent {
         let ended = reader.ended_before(at).await?.into_keys().filter(|it| in_use.contains(it));
         Ok(Self {
             at,
-            missing: ended.chain(reader.lost().clone()).collect(),
+            missing: ended.chain(reader.lost()).collect(),
             lacks_writes_until: None,
+            lost_stores,
         })
     }
 }
 
-pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Sink) -> Result<()> {
-    let Extent { at, missing, lacks_writes_until } = extent;
+pub async fn write(
+    (reader, extent): (&Reader, Extent),
+    filter: Filter,
+    sink: Sink,
+    doubts: &Doubts,
+) -> Result<()> {
+    let Extent { at, missing, lacks_writes_until, lost_stores } = extent;
     let progress = Progress::new("Exported", None);
     let cut = Cut::without(reader, missing.clone(), at, filter.clone()).await?;
     let config = config_of(&cut.charter)?;
     check_filter(&config, &filter)?;
     check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
+    doubt_missing_files(reader, &config, &lost_stores, doubts).await?;
+    doubt_torn_cut(reader, doubts);
+    doubts.settle()?;
     let (floor, only_class) = (cut.version_floor(), filter.class.clone());
     // An import tells files apart by their cuts, and two runs may have the same time.
     let name = Epoch(at.0 ^ (u64::from(reader.name_of(at).run.unwrap_or(0)) << 32));
@@ -86,13 +100,41 @@ pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Si
         output.end().await;
         Ok(left_out)
     };
-    let ((erased, doubts), (objects, progress)) = tokio::try_join!(read, written)?;
+    let ((erased, to_check), (objects, progress)) = tokio::try_join!(read, written)?;
     progress.finish(&format!("Exported {objects} objects as of {}", reader.name_of(at)));
-    if erased > 0 {
-        eprintln!("Left out {erased} that `roost backup erase` has erased.");
+    mention_erased(erased);
+    super::export::print_what_is_missing(&missing, &to_check);
+    print_remarks(reader);
+    Ok(())
+}
+
+pub fn mention_erased(objects: u64) {
+    if objects > 0 {
+        eprintln!("Left out {objects} that `roost backup erase` has erased.");
     }
-    super::export::print_what_is_missing(&missing, &doubts);
-    print_warnings(reader);
+}
+
+/// A shard that sent to a lost store at the time is lost with it. `config` is that of the cut.
+async fn doubt_missing_files(
+    reader: &Reader,
+    config: &ClusterConfig,
+    lost_stores: &[Address],
+    doubts: &Doubts,
+) -> Result<()> {
+    let Some(plan) = config.plans_from_last().next().filter(|_| !reader.lost().is_empty()) else {
+        return Ok(());
+    };
+    let newest = config_of(&reader.newest_charter().await?)?;
+    let least_keep = newest.plans_from_last().map(|it| it.keep).fold(plan.keep, Ord::min);
+    for (shard, lack) in reader.unexplained_losses(least_keep).await? {
+        let site = config.map.has_shard(shard).then(|| config.map.shard_site(shard));
+        let store = site.map(|site| plan.address_of(plan.sites().other_for_shard(site, &[])));
+        if store.is_some_and(|it| !lost_stores.contains(it)) {
+            let reason =
+                format!("shard {shard} would be left out though its store is not lost: {lack}");
+            doubts.raise(Doubt::MissingFiles, reason);
+        }
+    }
     Ok(())
 }
 

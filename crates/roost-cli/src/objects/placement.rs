@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use roost_client::{Object, Placement};
+use anyhow::{Context, Result, ensure};
+use roost_client::{Client, Cluster, Method, Object, Placement};
 use roost_core::owner::Inspection;
 
 use super::inspect::describe_move;
 use super::named::Named;
+use crate::doubts::{Doubt, Doubts};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
@@ -31,7 +32,7 @@ pub struct Args {
     unconfine: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     let Args { object, site, pin, unpin, confine, unconfine } = args;
     let placement = Placement {
         site,
@@ -44,9 +45,58 @@ pub async fn run(args: Args) -> Result<()> {
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
     let client = object.connect().await?;
+    let sites = placement.confine.as_deref().unwrap_or_default();
+    let is_empty = match shuts_out_a_site(&client, sites).await? {
+        true => check_past(&object, &client, sites, doubts).await?,
+        false => false,
+    };
     place(&object, object.on(&client), &placement).await?;
+    if is_empty && has_contents(&object.on(&client).inspect().await?) {
+        let reason =
+            format!("{object} is confined now, but its first write may have come before that");
+        doubts.raise(Doubt::OldBytes, reason);
+        doubts.settle()?;
+    }
     println!("{object} is {}.", outcome.join(", "));
     Ok(())
+}
+
+async fn shuts_out_a_site(client: &Client, sites: &[String]) -> Result<bool> {
+    if sites.is_empty() {
+        return Ok(false);
+    }
+    let cluster: Cluster = client.request(Method::GET, "/v1/cluster", &()).await?;
+    Ok(cluster.nodes.iter().any(|node| !sites.contains(&node.site)))
+}
+
+/// Fails if the object may have had data outside the sites: logs and tables keep rows that have been
+/// removed. Says whether it passes only for being empty so far.
+async fn check_past(
+    name: &Named,
+    client: &Client,
+    sites: &[String],
+    doubts: &Doubts,
+) -> Result<bool> {
+    let is_within =
+        |before: &[String]| !before.is_empty() && before.iter().all(|it| sites.contains(it));
+    let why = match name.on(client).inspect::<Inspection>().await {
+        Ok(found) if is_within(&found.confined_to) => return Ok(false),
+        Ok(found) if !has_contents(&found) => return Ok(true),
+        Ok(_) => format!("{name} has data"),
+        Err(error) if error.problem().is_some_and(|it| it.status == 403) => {
+            format!("only an admin can see whether {name} has data")
+        }
+        Err(error) => return Err(error).with_context(|| format!("cannot inspect {name}")),
+    };
+    let reason = format!(
+        "{why}, whose bytes would stay in files outside those sites until they are overwritten"
+    );
+    doubts.raise(Doubt::OldBytes, reason);
+    doubts.settle().map(|()| false)
+}
+
+fn has_contents(object: &Inspection) -> bool {
+    object.exists || object.has_work == Some(true)
 }
 
 /// Gives the order, and again for as long as its move gets further than it has ever been.

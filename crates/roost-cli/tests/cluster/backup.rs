@@ -98,9 +98,19 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
         large.call_once::<u64>(&format!("entry {position}"), "append", &entry).await.unwrap();
     }
     create_hall_with_hold(&client, "hall").await;
-    old.roost(&["move", "seatmap", "hall", "lon4", "--pin", "--confine", &LONDON.join(",")])
-        .await
-        .ok();
+    old.roost(&[
+        "move",
+        "seatmap",
+        "hall",
+        "lon4",
+        "--pin",
+        "--accept",
+        "old-bytes",
+        "--confine",
+        &LONDON.join(","),
+    ])
+    .await
+    .ok();
 
     let file = old.dir().join("export.jsonl");
     let misspelt =
@@ -219,7 +229,20 @@ async fn an_import_that_stopped_within_a_pinned_object_is_finished_by_the_next()
         log.call::<u64>("append", &entry).await.unwrap();
     }
     let confine = LONDON.join(",");
-    cluster.roost(&["move", "log", "large", "lon4", "--pin", "--confine", &confine]).await.ok();
+    cluster
+        .roost(&[
+            "move",
+            "log",
+            "large",
+            "lon4",
+            "--pin",
+            "--accept",
+            "old-bytes",
+            "--confine",
+            &confine,
+        ])
+        .await
+        .ok();
     let export = cluster.roost(&["export", "-"]).await.ok();
     log.delete().await.unwrap();
 

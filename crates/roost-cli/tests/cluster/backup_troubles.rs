@@ -20,7 +20,10 @@ const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
 async fn confine(cluster: &Cluster, sites: &str) {
     put(&cluster.client("lon1-0"), "private@lon1", "kept").await;
-    cluster.roost(&["move", "register", "private@lon1", "--confine", sites]).await.ok();
+    cluster
+        .roost(&["move", "register", "private@lon1", "--accept", "old-bytes", "--confine", sites])
+        .await
+        .ok();
 }
 
 /// The object is confined to the nine sites that have nodes. Then a nearer site gets one.

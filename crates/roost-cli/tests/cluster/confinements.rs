@@ -1,8 +1,10 @@
 //! Commands name the confined objects that keep a member from being replaced.
 
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
@@ -14,7 +16,10 @@ const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 async fn confining_an_object_with_data_returns_only_once_no_copy_can_be_outside() {
     let cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), "private", 1).await;
-    cluster.roost(&["move", "register", "private", "--confine", LONDON]).await.ok();
+    cluster
+        .roost(&["move", "register", "private", "--accept", "old-bytes", "--confine", LONDON])
+        .await
+        .ok();
     let inspection = cluster.roost(&["inspect", "register", "private", "--json"]).await.json();
     // Only a new leader, which cannot know, begins the count again.
     let has_new_leader = cluster.names().iter().any(|it| cluster.log(it).contains("stepping down"));
@@ -26,7 +31,7 @@ async fn confining_an_object_fails_until_a_node_that_had_its_data_is_back() {
     let mut cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), "private@nyc1", 1).await;
     cluster.kill(&["nyc5-0"]).await;
-    let confine = |id| ["move", "register", id, "--confine", LONDON];
+    let confine = |id| ["move", "register", id, "--accept", "old-bytes", "--confine", LONDON];
     let error = cluster.roost(&confine("private@nyc1")).await.error();
     assert!(error.contains("is confined, but") && error.contains("nyc5-0"), "{error}");
     cluster.roost(&confine("empty@nyc1")).await.ok();
@@ -41,7 +46,10 @@ async fn confining_an_object_fails_until_a_node_that_had_its_data_is_back() {
 async fn a_removal_ends_or_names_the_confined_object_that_holds_it_up() {
     let cluster = Cluster::dev().await;
     put(&cluster.client("lon1-0"), "private@lon1", 1).await;
-    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
+    cluster
+        .roost(&["move", "register", "private@lon1", "--accept", "old-bytes", "--confine", LONDON])
+        .await
+        .ok();
 
     let removal = cluster.roost(&["remove", "--site", "lon4"]);
     let has_ended = timeout(Duration::from_secs(25), removal).await.is_ok();
@@ -54,7 +62,10 @@ async fn a_removal_that_is_refused_retires_nothing_and_ends_once_there_is_a_spar
     let cluster = Cluster::dev().await;
     let client = cluster.client("lon1-0");
     put(&client, "private@lon1", 1).await;
-    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
+    cluster
+        .roost(&["move", "register", "private@lon1", "--accept", "old-bytes", "--confine", LONDON])
+        .await
+        .ok();
 
     let refusal = cluster.roost(&["remove", "--site", "lon4"]).await.error();
     assert!(refusal.contains("default/register/private@lon1"), "{refusal}");
@@ -112,17 +123,45 @@ async fn a_removal_names_the_dead_spare_that_it_waits_for_and_ends_once_that_ret
     assert!(timeout(DEADLINE, removal.wait()).await.unwrap().unwrap().success());
 }
 
+/// Ids are written, confined and moved in random orders. Returns those whose order to confine succeeded,
+/// and whose secret is on a disk outside.
+async fn leaks(seed: u64, options: &[&str]) -> Vec<String> {
+    let (cluster, mut dice) = (&Cluster::dev().await, fastrand::Rng::with_seed(seed));
+    let names = cluster.names();
+    let story = |number| {
+        let id = format!("r{number}{}", dice.choice(["", "@nyc1", "@lon1"]).unwrap());
+        let gateways = [(); 2].map(|()| cluster.client(dice.choice(&names).unwrap()));
+        let (writes_first, site) = (dice.bool(), format!("lon{}", dice.u8(1..=5)));
+        async move {
+            let secret = format!("secret-of-{id}.");
+            if writes_first {
+                put(&gateways[0], &id, &secret).await;
+            }
+            let order = [&["move", "register", &id, "--confine", LONDON], options].concat();
+            if let Some(error) = cluster.roost(&order).await.failure() {
+                assert!(writes_first && error.contains("--accept old-bytes"), "{error}");
+                let found = cluster.roost(&["inspect", "register", &id, "--json"]).await.json();
+                assert_eq!(found["confined_to"], serde_json::json!([]));
+                return None;
+            }
+            put(&gateways[1], &id, &secret).await;
+            cluster.roost(&["move", "register", &id, &site, "--confine", LONDON]).await.ok();
+            Some(secret)
+        }
+    };
+    let mut confined = Vec::from_iter(join_all((0..16).map(story)).await.into_iter().flatten());
+    let is_under = |secret: &String, folder: &Path| {
+        Command::new("grep").args(["-rqaF", secret]).arg(folder).status().unwrap().success()
+    };
+    assert!(confined.len() > 3 && confined.iter().all(|it| is_under(it, cluster.dir())));
+    confined.retain(|secret| NYC.iter().any(|it| is_under(secret, &cluster.data_dir(it))));
+    confined
+}
+
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_no_file_outside_a_confinement_has_the_objects_old_bytes() {
-    const CARD: &str = "4929-1735-8062-card";
-    let cluster = Cluster::dev().await;
-    put(&cluster.client("nyc1-0"), "private@nyc1", CARD).await;
-    let order = ["move", "register", "private@nyc1", "--confine", LONDON];
-    until("the order succeeds", async || cluster.roost(&order).await.has_succeeded().then_some(()))
-        .await;
-    let mut search = std::process::Command::new("grep");
-    let found = search.args(["-rlaF", CARD]).args(NYC.map(|it| cluster.data_dir(it))).output();
-    let files = String::from_utf8(found.unwrap().stdout).unwrap();
-    assert!(files.is_empty(), "KNOWN BUG: {files}");
+async fn an_order_to_confine_fails_or_no_disk_outside_has_the_objects_bytes() {
+    // The planted bug is a command that passes over its doubt.
+    let (sound, planted) = tokio::join!(leaks(1, &[]), leaks(1, &["--accept", "old-bytes"]));
+    assert_eq!(sound, [""; 0]);
+    assert!(!planted.is_empty());
 }

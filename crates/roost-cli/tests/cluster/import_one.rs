@@ -98,7 +98,20 @@ async fn a_large_object_that_was_deleted_returns_within_its_confinement() {
         call(&client, "log", "large", "append", json!({"value": "x".repeat(50_000)})).await;
     }
     let confine = LONDON.join(",");
-    cluster.roost(&["move", "log", "large", "lon4", "--pin", "--confine", &confine]).await.ok();
+    cluster
+        .roost(&[
+            "move",
+            "log",
+            "large",
+            "lon4",
+            "--pin",
+            "--accept",
+            "old-bytes",
+            "--confine",
+            &confine,
+        ])
+        .await
+        .ok();
     let file = export(&cluster, "file").await;
     client.object("log", "large").delete().await.unwrap();
 

@@ -75,7 +75,16 @@ async fn a_page_that_is_sent_again_widens_no_confinement_and_moves_no_pin() {
     let export = cluster.roost(&["export", "-"]).await.ok();
     let mut record: Value = serde_json::from_str(export.lines().nth(1).unwrap()).unwrap();
     cluster
-        .roost(&["move", "register", "confined", "nyc1", "--confine", &NEW_YORK.join(",")])
+        .roost(&[
+            "move",
+            "register",
+            "confined",
+            "nyc1",
+            "--accept",
+            "old-bytes",
+            "--confine",
+            &NEW_YORK.join(","),
+        ])
         .await
         .ok();
     cluster.roost(&["move", "register", "pinned", "nyc1", "--pin"]).await.ok();
@@ -140,7 +149,10 @@ async fn a_dry_run_names_just_the_objects_that_the_real_run_leaves_out() {
     begin_import(&client, &file).await;
     put(&client, "1", "in use").await;
     let london = "lon1,lon2,lon3,lon4,lon5";
-    cluster.roost(&["move", "register", "4", "lon1", "--confine", london]).await.ok();
+    cluster
+        .roost(&["move", "register", "4", "lon1", "--accept", "old-bytes", "--confine", london])
+        .await
+        .ok();
 
     for line in [&["import", &file, "--dry-run"][..], &["import", &file]] {
         assert!(get(&client, "0").await.is_null());

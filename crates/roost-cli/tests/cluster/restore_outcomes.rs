@@ -163,7 +163,17 @@ async fn a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other() {
     let (old, mut new) = tokio::join!(Cluster::dev(), Cluster::dev());
     create_hall_with_timer(&old).await;
     put(&old.client("nyc1-0"), "r@nyc1", 1).await;
-    old.roost(&["move", "register", "r@nyc1", "--confine", "nyc1,nyc2,nyc3,nyc4,nyc5"]).await.ok();
+    old.roost(&[
+        "move",
+        "register",
+        "r@nyc1",
+        "--accept",
+        "old-bytes",
+        "--confine",
+        "nyc1,nyc2,nyc3,nyc4,nyc5",
+    ])
+    .await
+    .ok();
     let file = new.dir().join("file").display().to_string();
     old.roost(&["export", &file]).await.ok();
     drop(old);

@@ -95,7 +95,7 @@ async fn an_object_is_born_where_its_hint_says_and_stays_within_its_confinement(
 
     let order =
         async |args: &[&str]| cluster.roost(&[&["move", "seatmap", "hall"], args].concat()).await;
-    order(&["--confine", "lon1,lon2,lon3,lon4,lon5"]).await.ok();
+    order(&["--accept", "old-bytes", "--confine", "lon1,lon2,lon3,lon4,lon5"]).await.ok();
     assert!(order(&["nyc1"]).await.error().contains("no_place"));
     assert_eq!(site().await, "lon2");
     order(&["nyc1", "--unconfine"]).await.ok();

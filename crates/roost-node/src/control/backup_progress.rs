@@ -126,7 +126,7 @@ pub fn note_gap(shard: ShardId) {
 }
 
 pub fn note_old_damage(shard: ShardId, file: &str) {
-    tracing::warn!(%shard, file, "an older file of the backup is damaged");
+    tracing::warn!(%shard, file, "an older file of the backup is damaged or missing");
     GAPS.fetch_add(1, Ordering::Relaxed);
 }
 

@@ -372,7 +372,9 @@ impl LedShard<'_> {
                 self.to.in_whole_backup(async |all| all.note_last_cut(self.to.run, lately).await);
             pruning = pruning.and(note.await);
         }
-        pruning.context("cannot delete old files")
+        let renewal = archive.renew_if_due(clock::wall().into(), plan.keep, || config.charter());
+        let renewal = renewal.await.context("cannot renew its long-lived files");
+        pruning.context("cannot delete old files").and(renewal)
     }
 
     async fn until_base_is_urgent(&self) {

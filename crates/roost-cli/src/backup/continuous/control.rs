@@ -6,19 +6,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_backup::{
-    Access, Address, Archive, Erasure, ErasureFiles, Key, Moment, NoBackup, Store, StoreLink,
+    Access, Address, Archive, ErasureFiles, Key, Moment, NoBackup, Store, StoreLink,
 };
 use roost_client::Method;
-use roost_config::{BackupChange, BackupPlan, ClusterConfig, ConfigChange, OtherStore, files};
-use roost_core::owner::backup::{Filter, StoreSites};
+use roost_config::{BackupChange, BackupPlan, ConfigChange, OtherStore, files};
+use roost_core::owner::backup::StoreSites;
 use roost_node::admin::confinements::{Page, Query};
 use roost_node::control::secrets::SecretOrder;
 use roost_node::control::shipping::BackupKeys;
 
-use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
-use super::source::{Also, Keys, config_of};
-use super::{erased, status};
-use crate::objects::check_filter;
+use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, wait_for};
+use super::source::{Also, Keys, link_to};
+use super::{erase, erased, status};
+use crate::doubts::{Doubt, Doubts};
 use crate::operator::{hex, random_bytes};
 use crate::output::printable;
 use crate::remote::{CALLS_AT_ONCE, Remote, Targeted};
@@ -64,12 +64,14 @@ pub struct StartArgs {
     keys: Keys,
 }
 
-pub async fn run(Targeted { target, action }: Targeted<Action>) -> Result<()> {
+pub async fn run(Targeted { target, action }: Targeted<Action>, doubts: &Doubts) -> Result<()> {
     match action {
-        Action::Start(args) => start(Remote::connect_agreed(target).await?, args).await,
+        Action::Start(args) => start(Remote::connect_agreed(target).await?, args, doubts).await,
         Action::Status(args) => status::show(Remote::connect(target).await?, args).await,
         Action::Stop { keys } => stop(Remote::connect_agreed(target).await?, &keys).await,
-        Action::Erase { object } => erase(&Remote::connect_agreed(target).await?, &object).await,
+        Action::Erase { object } => {
+            erase::run(&Remote::connect_agreed(target).await?, &object, doubts).await
+        }
     }
 }
 
@@ -97,11 +99,12 @@ fn plan_of(remote: &Remote, args: &StartArgs) -> Result<BackupPlan> {
     Ok(BackupPlan { store: store.clone(), keep, site, others, secret: hex(&random_bytes::<8>()?) })
 }
 
-async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
+async fn start(mut remote: Remote, args: StartArgs, doubts: &Doubts) -> Result<()> {
     let (plan, StartArgs { store, keys, .. }) = (plan_of(&remote, &args)?, args);
     check_confinements(&remote, &plan.sites()).await?;
     let (key_file, keep, others) = (keys.file(remote.dir())?, plan.keep, plan.others.clone());
-    let for_nodes = claim_all(&remote, &plan, &keys).await?;
+    let for_nodes = claim_all(&remote, &plan, &keys, doubts).await?;
+    doubts.settle()?;
     if for_nodes.others.iter().chain([&for_nodes.access]).any(Access::will_expire) {
         eprintln!("The nodes get your AWS_SESSION_TOKEN, so run this again before it expires.");
     }
@@ -109,7 +112,7 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     let old = remote.config.backup().plan;
     set_secret(&remote, &plan.secret, Some(serde_json::to_string(&for_nodes)?)).await?;
     // The same address may now lead to an older copy of the store.
-    let reader = keys.whole_reader(&store, remote.dir()).await?;
+    let (reader, _) = keys.whole_reader(&store, remote.dir()).await?;
     let goes_on = old.as_ref().is_some_and(|old| old.store == store)
         && reader.has_run(remote.config.backup().number).await?;
     // The same keys may not open the old store, so this goes by what the nodes say.
@@ -146,16 +149,19 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     Ok(())
 }
 
-async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<BackupKeys> {
+async fn claim_all(
+    remote: &Remote,
+    plan: &BackupPlan,
+    keys: &Keys,
+    doubts: &Doubts,
+) -> Result<BackupKeys> {
     let place = |other: Option<usize>| {
-        let address = plan.address_of(other).clone();
-        let site =
-            plan.sites().site_of(other).map(|site| remote.config.map.site(site).name.clone());
-        let access = keys.access(&address, other.and(site.as_deref()));
-        (StoreLink { address, site, is_current: true }, access)
+        let link = link_to(&remote.config, plan, other);
+        let access = keys.access(&link.address, other.and(link.site.as_deref()));
+        (link, access)
     };
     let places = Vec::from_iter(plan.stores().map(place));
-    require_same_places(&remote.config, &places).await?;
+    require_same_places(remote, &places, keys).await?;
     let (mut stores, mut accesses) = (Vec::new(), Vec::new());
     for (link, access) in places {
         let claimed = claim(remote, &link.address, &access, keys).await;
@@ -164,17 +170,30 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
         accesses.push(access.for_nodes());
     }
     let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
-    carry_erasures_back(remote, plan, &stores[0].1, keys).await?;
+    carry_erasures_back(remote, plan, &stores[0].1, keys, doubts).await?;
     Archive::link(&stores).await?;
     Ok(BackupKeys { key, access, others: accesses })
 }
 
 /// Where an address leads depends on the command's variables and mounts. One that was used before and is now
 /// empty may be another place, outside the confinements of what would be sent there.
-async fn require_same_places(config: &ClusterConfig, places: &[(StoreLink, Access)]) -> Result<()> {
+async fn require_same_places(
+    remote: &Remote,
+    places: &[(StoreLink, Access)],
+    keys: &Keys,
+) -> Result<()> {
+    let config = &remote.config;
     for (StoreLink { address, .. }, access) in places {
-        if config.plans_from_last().any(|plan| has_store(plan, address)) {
-            match async { Archive::is_in(&Store::open(address, access)?).await }.await {
+        if config.plans_from_last().any(|plan| plan.has_store(address)) {
+            let is_ours = async {
+                let store = Store::open(address, access)?;
+                anyhow::Ok(
+                    Archive::is_in(&store).await?
+                        || Archive::restore_identity(store, keys.key(remote.dir())?, &config.id)
+                            .await?,
+                )
+            };
+            match is_ours.await {
                 Ok(true) => {}
                 Err(why) if !why.is::<NoBackup>() => {
                     return Err(why.context(format!("cannot back up to {address}")));
@@ -190,10 +209,6 @@ async fn require_same_places(config: &ClusterConfig, places: &[(StoreLink, Acces
     Ok(())
 }
 
-fn has_store(plan: &BackupPlan, store: &Address) -> bool {
-    plan.stores().any(|other| plan.address_of(other) == store)
-}
-
 /// A store that is taken up again has the past of any id that was erased while others were in use, and a
 /// new one gets the answers that such an id still keeps. One of those others that is gone for good must
 /// not keep the backup from starting.
@@ -202,9 +217,10 @@ async fn carry_erasures_back(
     plan: &BackupPlan,
     to: &Archive,
     keys: &Keys,
+    doubts: &Doubts,
 ) -> Result<()> {
     let plans_since_use =
-        |store: &Address| remote.config.plans_from_last().position(|it| has_store(it, store));
+        |store: &Address| remote.config.plans_from_last().position(|it| it.has_store(store));
     let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
     let plans = remote.config.plans_from_last().take(missed.unwrap_or(1));
     let mut since = Vec::from_iter(plans.map(|it| &it.store));
@@ -216,17 +232,24 @@ async fn carry_erasures_back(
     for store in since {
         let list = async {
             let other = Store::open(store, &keys.access(store, None))?;
-            Archive::open(other, keys.key(remote.dir())?).await?.list_erasures().await
+            Archive::open_even_without_identity(other, keys.key(remote.dir())?)
+                .await?
+                .list_erasures()
+                .await
         };
-        let copy = async {
-            let listed = tokio::time::timeout(EARLIER_STORE_PATIENCE, list).await;
-            to.add_erasures(listed.ok().context("it does not answer")??).await
-        };
-        if let Err(why) = copy.await {
-            eprintln!(
-                "Warning: cannot copy the erasures of {store}: {why:#}. Erase again any id that you \
-                 erased there before `roost finish-upgrade`. The cluster knew of all others."
-            );
+        let listed = tokio::time::timeout(EARLIER_STORE_PATIENCE, list).await;
+        match listed.ok().context("it does not answer").flatten() {
+            Ok(files) => to.add_erasures(files).await?,
+            Err(why) if remote.config.has_upgraded_since_using(store) => {
+                let reason = format!(
+                    "any id that was erased under release 0.3.0 may come back, since {store} cannot \
+                     be read: {why:#}"
+                );
+                doubts.raise(Doubt::UnreadErasures, reason);
+            }
+            Err(why) => eprintln!(
+                "This cannot copy the erasures of {store}, but the cluster knew them all: {why:#}."
+            ),
         }
     }
     Ok(())
@@ -294,7 +317,7 @@ async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Resul
 
 /// Waits until the store that is about to be left has every write up to `now`.
 async fn finish(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<Moment> {
-    let reader = keys.whole_reader(store, remote.dir()).await?;
+    let (reader, _) = keys.whole_reader(store, remote.dir()).await?;
     wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
 }
 
@@ -312,44 +335,6 @@ async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
     match shipped {
         Ok(_) => println!("It has every write up to {now}."),
         Err(why) => eprintln!("It may lack the last writes: {why:#}."),
-    }
-    Ok(())
-}
-
-async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
-    let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
-    let reader = object.keys.whole_reader(&store, remote.dir()).await?;
-    remote.config.require_tenant_ever(&name.tenant)?;
-    let has_class = |config: &ClusterConfig| {
-        config.shapes_of(&name.tenant, &name.class).0.stored_class(&name.class).is_some()
-    };
-    if !has_class(&remote.config) && !has_class(&config_of(&reader.newest_charter().await?)?) {
-        check_filter(remote, &Filter { tenant: None, class: Some(name.class.clone()) }).await?;
-    }
-    let found = inspect(remote, &name).await?;
-    ensure!(
-        !found.exists && found.importing != Some(true),
-        "{name} still has data, which a restore of the cluster would then lack. Delete it first"
-    );
-    ensure!(
-        found.has_work != Some(true),
-        "{name} still has messages or effects to see through, which the backup must keep. Wait for \
-         them, or discard those that `roost failed list` shows"
-    );
-    // The first inspection may have seen an entry that had no stamp yet.
-    let through = inspect(remote, &name).await?.backup_stamp;
-    let erasure = Erasure { through, version: found.version };
-    let key = object.key()?;
-    let file = reader.erase(&key, erasure, cluster_time(remote).await?).await?;
-    // Another cluster's runs have other numbers, so its file could hide a later use of the id here.
-    if reader.cluster().await? == remote.config.id {
-        let noted = erased::note(remote, &key, file, erasure.version).await;
-        noted.context("only the store has the erasure so far; run this again")?;
-    }
-    println!("No command will read from {store} anything that {name} has had so far.");
-    let earlier = remote.config.plans_from_last().filter(|it| it.store != store);
-    for other in BTreeSet::from_iter(earlier.map(|it| it.store.to_string())) {
-        eprintln!("If you still keep {other}, run this with `--from` that store too.");
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use roost_node::control::catalog::Name;
 use super::past::{ObjectArgs, inspect};
 use super::source::When;
 use crate::backup::shards::{PATIENCE, PAUSE};
+use crate::doubts::Doubts;
 use crate::output::print_json;
 use crate::remote::Remote;
 
@@ -29,11 +30,11 @@ pub struct Args {
     at: Option<When>,
 }
 
-pub async fn run(Args { target, object, at }: Args) -> Result<()> {
+pub async fn run(Args { target, object, at }: Args, doubts: &Doubts) -> Result<()> {
     let name = Name::from(&object.key()?);
     let (data, config, when) = if let Some(when) = at {
         let (reader, now) = object.reader_of(target).await?;
-        let past = object.past(reader, when, now).await?;
+        let past = object.past(reader, when, now, doubts).await?;
         (data_in(past.pages), past.config, format!("as of {}", past.at))
     } else {
         let remote = Remote::connect(target).await?;

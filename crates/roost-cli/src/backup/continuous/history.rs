@@ -8,8 +8,9 @@ use roost_client::Target;
 use roost_core::ids::Version;
 use serde::Serialize;
 
-use super::past::{ObjectArgs, print_warnings, wait_if_recent};
+use super::past::{ObjectArgs, doubt_torn_cut, print_remarks, wait_if_recent};
 use super::source::{When, config_of, mention_repeats};
+use crate::doubts::Doubts;
 use crate::output::{Table, print, print_json};
 
 #[derive(clap::Args)]
@@ -46,7 +47,10 @@ struct Line<'a> {
     is_new: bool,
 }
 
-pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Result<()> {
+pub async fn run(
+    Args { target, object, since, until, limit, json }: Args,
+    doubts: &Doubts,
+) -> Result<()> {
     let (key, (reader, now)) = (object.key()?, object.reader_of(target).await?);
     let (reader, to) = until.unwrap_or(When::NOW).resolve(reader, now).await?;
     let within = Window { from: to.minus(since), to };
@@ -59,6 +63,8 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
     let History { windows, versions, has_earlier } =
         reader.history(&key, within, &map, limit.get()).await?;
     ensure!(!windows.is_empty(), "the backup covers no time from {} to {to}", within.from);
+    doubt_torn_cut(&reader, doubts);
+    doubts.settle()?;
     let lines = versions.into_iter().map(|past| Line {
         time: reader.name_of(past.at),
         version: past.version,
@@ -76,7 +82,7 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
         lines.for_each(|it| table.row([&it.time, &it.version, &it.site, &it.change()]));
         print(&table)?;
     }
-    print_warnings(&reader);
+    print_remarks(&reader);
     for pair in windows.windows(2) {
         eprintln!("The backup has a gap from {} to {}.", pair[0].to, pair[1].from);
     }

@@ -14,6 +14,7 @@ use roost_node::control::catalog::Name;
 use roost_node::control::shipping::Report;
 
 use super::source::{Keys, When, check_class_names, config_of, mention_repeats};
+use crate::doubts::{Doubt, Doubts};
 use crate::remote::Remote;
 
 pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
@@ -67,7 +68,13 @@ impl ObjectArgs {
         Ok((self.reader(&remote).await?, cluster_time(&remote).await?))
     }
 
-    pub async fn past(&self, reader: Reader, when: When, now: Moment) -> Result<Past> {
+    pub async fn past(
+        &self,
+        reader: Reader,
+        when: When,
+        now: Moment,
+        doubts: &Doubts,
+    ) -> Result<Past> {
         let (ref reader, at) = when.resolve(reader, now).await?;
         mention_repeats(reader, at, at).await?;
         let (key, began) = (self.key()?, Instant::now());
@@ -83,8 +90,9 @@ impl ObjectArgs {
         loop {
             let error = match read().await {
                 Ok(past) => {
-                    print_warnings(reader);
-                    return Ok(past);
+                    print_remarks(reader);
+                    doubt_torn_cut(reader, doubts);
+                    return doubts.settle().map(|()| past);
                 }
                 Err(error) => error,
             };
@@ -101,8 +109,18 @@ impl ObjectArgs {
     }
 }
 
-pub fn print_warnings(reader: &Reader) {
-    reader.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}."));
+pub fn print_remarks(reader: &Reader) {
+    reader.remarks().iter().for_each(|remark| eprintln!("Note: {remark}."));
+}
+
+pub fn doubt_torn_cut(reader: &Reader, doubts: &Doubts) {
+    if let Some([sender, receiver]) = reader.disagreement() {
+        let reason = format!(
+            "shards {sender} and {receiver} disagree on what had passed between them, as they do once \
+             a cluster has lost writes. A message or a moving object may be missing, or there twice"
+        );
+        doubts.raise(Doubt::TornCut, reason);
+    }
 }
 
 /// The first time at or after `from` that can be restored, once there is one.

@@ -9,6 +9,7 @@ use roost_node::control::catalog::Name;
 use super::past::{ObjectArgs, Past, cluster_time};
 use super::source::When;
 use crate::backup::put_back::{Options, PastObject, PutBack, Source, Timers};
+use crate::doubts::Doubts;
 use crate::remote::Remote;
 
 #[derive(clap::Args)]
@@ -28,11 +29,14 @@ pub struct Args {
     options: Options,
 }
 
-pub async fn run(Args { target, object, at, copy, mut options }: Args) -> Result<()> {
+pub async fn run(
+    Args { target, object, at, copy, mut options }: Args,
+    doubts: &Doubts,
+) -> Result<()> {
     let mut name = Name::from(&object.key()?);
     let mut remote = Remote::connect_agreed(target).await?;
     let (reader, now) = (object.reader(&remote).await?, cluster_time(&remote).await?);
-    let Past { at, pages, config } = object.past(reader, at, now).await?;
+    let Past { at, pages, config } = object.past(reader, at, now, doubts).await?;
     let had_data = pages.first().is_some_and(|first| first.page.schema.is_some());
     ensure!(had_data, "nothing was changed: {name} had no data as of {at}");
     let mut past = PastObject::new();

@@ -11,7 +11,7 @@ use roost_backup::{
     Access, Address, Archive, Charter, Key, Moment, NoBackup, NoZone, Reader, Repeated, Store,
     StoreLink, Window,
 };
-use roost_config::{ClusterConfig, files};
+use roost_config::{BackupPlan, ClusterConfig, files};
 
 use crate::operator::Operator;
 use crate::remote::DEFAULT_DIR;
@@ -53,8 +53,10 @@ impl FromStr for Also {
 struct Stores {
     /// Those that can be read, as one.
     all: Archive,
-    /// Whether it is in use or has been dropped.
-    lacks_one: bool,
+    /// The others, whether they are in use or have been dropped.
+    lost: Vec<Address>,
+    /// Why any that has been dropped, but not removed, cannot be read.
+    dropped: Vec<Error>,
     /// Why any that is in use cannot be read.
     troubles: Vec<Error>,
 }
@@ -80,7 +82,8 @@ impl Keys {
     async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Stores> {
         let key = self.key(dir)?;
         let open = async |store: &Address, site: Option<&str>| {
-            Archive::open(Store::open(store, &self.access(store, site))?, key.clone()).await
+            let store = Store::open(store, &self.access(store, site))?;
+            Archive::open_even_without_identity(store, key.clone()).await
         };
         let mut all = open(store, None).await.with_context(|| format!("cannot read {store}"))?;
         let moved = Vec::from_iter(self.also.iter().map(|Also { sites, store }| StoreLink {
@@ -92,10 +95,11 @@ impl Keys {
             |link: &StoreLink| link.is_current && moved.iter().any(|it| it.site == link.site);
         let (mut unread, mut seen) = (VecDeque::from(moved.clone()), vec![store.clone()]);
         let (mut last, mut troubles) = (Some(all.clone()), Vec::new());
-        let mut lacks_one = false;
+        let (mut lost, mut dropped) = (Vec::new(), Vec::new());
         loop {
             // A store that has been dropped knows of no later one, so the links of each count.
-            match OptionFuture::from(last.as_ref().map(Archive::links)).await {
+            let links = last.as_ref().zip(seen.last()).map(|(it, at)| links_of(it, at));
+            match OptionFuture::from(links).await {
                 Some(Ok(links)) => {
                     seen.extend(links.first().map(|own| own.address.clone()));
                     unread.extend(links.into_iter().filter(|link| !has_moved(link)));
@@ -114,29 +118,64 @@ impl Keys {
                 true => troubles.push(why),
                 // A store that has been dropped is meant to be removed in time.
                 false if why.is::<NoBackup>() => {}
-                false => {
-                    eprintln!("Warning: earlier times may be in a store that was dropped: {why:#}.")
-                }
+                false => dropped.push(why),
             };
             last = outcome.map_err(note).ok();
-            lacks_one |= last.is_none();
+            lost.extend(last.is_none().then(|| address.clone()));
             seen.push(address);
         }
-        Ok(Stores { all, lacks_one: lacks_one || !troubles.is_empty(), troubles })
+        for why in &dropped {
+            eprintln!("Earlier times may be in a store that was dropped: {why:#}.");
+        }
+        Ok(Stores { all, lost, dropped, troubles })
     }
 
     /// If one of the other stores is away, only the reads that need it fail.
     pub async fn reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        let Stores { all, lacks_one, troubles } = self.archive(store, dir).await?;
-        troubles.iter().for_each(|why| eprintln!("Warning: {why:#}."));
-        Ok(Reader::open(all).await?.lacking_a_store(lacks_one))
+        Ok(self.reader_and_lost_stores(store, dir).await?.0)
     }
 
-    pub async fn whole_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        let Stores { all, mut troubles, .. } = self.archive(store, dir).await?;
-        troubles.pop().map_or(Ok(()), Err)?;
-        Reader::open(all).await
+    pub async fn reader_and_lost_stores(
+        &self,
+        store: &Address,
+        dir: Option<&Path>,
+    ) -> Result<(Reader, Vec<Address>)> {
+        let Stores { all, lost, troubles, .. } = self.archive(store, dir).await?;
+        troubles.iter().for_each(|why| eprintln!("Going on without a store: {why:#}."));
+        Ok((Reader::open(all).await?, lost))
     }
+
+    /// Of every store that is in use. It also says why it lacks any that has been dropped.
+    pub async fn whole_reader(
+        &self,
+        store: &Address,
+        dir: Option<&Path>,
+    ) -> Result<(Reader, Vec<Error>)> {
+        let Stores { all, dropped, mut troubles, .. } = self.archive(store, dir).await?;
+        troubles.pop().map_or(Ok(()), Err)?;
+        Ok((Reader::open(all).await?, dropped))
+    }
+}
+
+/// The first is the store's own. Its last charter names those in use too, in case their list has gone.
+async fn links_of(archive: &Archive, address: &Address) -> Result<Vec<StoreLink>> {
+    let mut links = archive.links().await?;
+    let own = links.first().map_or(address, |it| &it.address).clone();
+    // Whatever needs that charter says if it cannot be read.
+    let charter = archive.charter_up_to(u64::MAX).await.ok().flatten();
+    if let Some(config) = charter.and_then(|it| config_of(&it).ok())
+        && let Some(plan) = config.backup().plan.filter(|it| it.has_store(&own))
+    {
+        let mut named = Vec::from_iter(plan.stores().map(|other| link_to(&config, &plan, other)));
+        named.sort_by_key(|link| link.address != own);
+        links.extend(named);
+    }
+    Ok(links)
+}
+
+pub fn link_to(config: &ClusterConfig, plan: &BackupPlan, other: Option<usize>) -> StoreLink {
+    let site = plan.sites().site_of(other).map(|site| config.map.site(site).name.clone());
+    StoreLink { address: plan.address_of(other).clone(), site, is_current: true }
 }
 
 pub fn config_of(charter: &Charter) -> Result<ClusterConfig> {
@@ -208,13 +247,18 @@ impl When {
     }
 
     /// For a partial export.
-    pub async fn leave_out_lost_shards(self, reader: Reader, now: Moment) -> Result<Reader> {
+    pub async fn leave_out_lost_shards(
+        self,
+        reader: Reader,
+        now: Moment,
+        lacks_a_store: bool,
+    ) -> Result<Reader> {
         let at = match self.time {
             Time::At(moment) => moment,
             Time::Ago(span) => now.minus(span),
             Time::Latest => Moment::END,
         };
-        reader.in_run(self.run).without_lost_shards(at).await
+        reader.in_run(self.run).without_lost_shards(at, lacks_a_store).await
     }
 
     /// With the reader that takes the time as it is meant.

@@ -61,7 +61,7 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
         status.ask_nodes(&remote).await;
         let within = Window { from: now.minus(args.since), to: Moment::END };
         let look = async {
-            let reader = args.keys.whole_reader(&store, remote.dir()).await?;
+            let (reader, _) = args.keys.whole_reader(&store, remote.dir()).await?;
             reader.heed_damage().await?;
             anyhow::Ok((reader.coverage(within).await?.windows, reader.repeated(within).await?))
         };

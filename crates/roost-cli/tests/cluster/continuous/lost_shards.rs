@@ -97,7 +97,9 @@ async fn a_run_in_which_some_shards_had_no_part_still_gives_the_others_writes() 
         let last = bases.map(|it| it.unwrap().path()).max_by_key(time).unwrap();
         std::fs::rename(&last, disk.path().join("unwritten")).unwrap();
         let line = ["export", "-", "--from", store, "--at", "latest", "--partial"];
-        let text = cluster.roost(&line).await.ok();
+        // It has a log in that run, so its base may be lost as well as never written.
+        assert!(cluster.roost(&line).await.error().contains(&format!("shards/{shard}/bases")));
+        let text = cluster.roost(&[&line[..], &["--accept", "missing-files"]].concat()).await.ok();
         let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
         assert_eq!(header["partial"]["missing"]["shards"], json!([shard]));
         assert!(text.contains("after@nyc3"));

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod lost_shards;
+mod missing_files;
 mod stores;
 mod troubles;
 mod unreadable;

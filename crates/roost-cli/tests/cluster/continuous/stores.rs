@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use roost_client::{Client, Method};
+use roost_client::Method;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::{moment, until_backed_up};
@@ -131,6 +132,46 @@ async fn a_dropped_store_is_passed_over_in_silence_only_once_it_has_been_removed
     assert!(remarks().await.contains(&format!("cannot read {dropped}")));
     fs::rename(&dropped, disk.path().join("removed")).unwrap();
     assert!(!remarks().await.contains(&dropped));
+}
+
+#[tokio::test]
+async fn an_erasure_fails_while_a_dropped_store_or_a_nodes_folder_may_keep_the_id() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [main, dropped] = ["main", "dropped"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &main, "--also", &format!("nyc5={dropped}")]).await.ok();
+    cluster.roost(&["backup", "start", &main, "--alone"]).await.ok();
+    let client = cluster.client("nyc1-0");
+    for id in ["erased-id", "kept-id"] {
+        put(&client, id, 1).await;
+    }
+    let (then, data) = (moment().await, cluster.data_dir("nyc2-0"));
+    until_backed_up(&cluster, &then).await;
+    cluster.end(&["nyc2-0"], Signal::TERM).await;
+    client.object("register", "erased-id").delete().await.unwrap();
+    let erase = ["backup", "erase", "register", "erased-id", "--accept", "kept-copies"];
+    assert!(cluster.roost(&erase[..4]).await.error().contains("nyc2-0 does not say"));
+    let hidden = cluster.roost(&["get", "register", "erased-id", "--at", &then]).await.error();
+    assert!(hidden.contains("has been erased"), "{hidden}");
+
+    fs::write(data.join("condemned"), "for a test").unwrap();
+    cluster.start(&["nyc2-0"]);
+    cluster.until_healthy(&NYC).await;
+    assert!(cluster.roost(&erase[..4]).await.error().contains("nyc2-0 keeps"));
+    cluster.roost(&erase).await.ok();
+    let aside = data.join("set-aside").display().to_string();
+    let export = ["export", "-", "--plain", "--set-aside", &aside, "--accept", "unread-erasures"];
+    let text = cluster.roost(&export[..5]).await.ok();
+    assert!(text.contains("kept-id") && !text.contains("erased-id"), "{text}");
+    let away = disk.path().join("away");
+    fs::rename(&main, &away).unwrap();
+    assert!(cluster.roost(&export[..5]).await.error().contains("unread-erasures"));
+    assert!(cluster.roost(&export).await.ok().contains("erased-id"));
+    fs::rename(&away, &main).unwrap();
+
+    fs::remove_dir_all(aside).unwrap();
+    cluster.roost(&erase[..4]).await.ok();
+    fs::write(format!("{dropped}/roost-backup.json"), "damaged").unwrap();
+    assert!(cluster.roost(&erase[..4]).await.error().contains("has not been told"));
 }
 
 #[tokio::test]
@@ -329,10 +370,7 @@ async fn an_id_stays_erased_though_the_spare_store_is_lost() {
 }
 
 async fn erase_after_a_keyed_write(cluster: &Cluster, id: &str) {
-    erase_after_a_keyed_write_by(cluster, &cluster.client("nyc1-0"), id).await;
-}
-
-async fn erase_after_a_keyed_write_by(cluster: &Cluster, client: &Client, id: &str) {
+    let client = cluster.client("nyc1-0");
     let log = client.object("log", id);
     log.call_once::<u64>("key", "append", &serde_json::json!({"value": 1})).await.unwrap();
     log.delete().await.unwrap();
@@ -353,28 +391,30 @@ async fn a_live_export_lacks_an_erased_ids_answers_though_the_store_is_away_or_s
 
 #[tokio::test]
 async fn a_partial_export_fails_without_both_the_ledger_and_the_store() {
-    // The ledger is in one of the two.
-    let mut refusals = 0;
-    for (lost, left) in [("nyc", "lon"), ("lon", "nyc")] {
-        let (mut cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
-        let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
-        cluster.roost(&["backup", "start", &store]).await.ok();
-        let (client, id) = (cluster.client(&format!("{left}1-0")), format!("erased-id@{left}1"));
-        erase_after_a_keyed_write_by(&cluster, &client, &id).await;
-        fs::rename(&store, &away).unwrap();
-        cluster.kill(&[1, 2, 3, 4, 5].map(|it| format!("{lost}{it}-0"))).await;
+    let (mut cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    for id in ["erased-id@nyc1", "erased-id@lon1"] {
+        erase_after_a_keyed_write(&cluster, id).await;
+    }
+    fs::rename(&store, &away).unwrap();
+    // The ledger follows its callers, so it may be in either metro.
+    for lost in ["nyc", "lon"].iter().cycle().take(6) {
+        let nodes = [1, 2, 3, 4, 5].map(|it| format!("{lost}{it}-0"));
+        cluster.kill(&nodes).await;
         let line = ["export", "-", "--partial", "--accept", "unread-erasures"];
         let export = cluster.roost(&line[..3]).await;
         assert!(!export.printed().contains("erased-id"));
         if let Some(error) = export.failure() {
-            refusals += 1;
             assert!(error.contains("--accept unread-erasures"), "{error}");
             assert!(cluster.roost(&line).await.ok().contains("erased-id"));
             fs::rename(&away, &store).unwrap();
-            assert!(!cluster.roost(&line[..3]).await.ok().contains("erased-id"));
+            return assert!(!cluster.roost(&line[..3]).await.ok().contains("erased-id"));
         }
+        cluster.start(&nodes);
+        cluster.until_healthy(&nodes).await;
     }
-    assert_eq!(refusals, 1);
+    panic!("the ledger was never in the metro that was lost");
 }
 
 #[tokio::test]

@@ -34,7 +34,7 @@ async fn neither_an_unreadable_file_nor_a_refused_mark_stops_a_review() {
     let damage_in_status = async || {
         let reader = Reader::open(archive.clone()).await.unwrap();
         reader.heed_damage().await.unwrap();
-        reader.warnings().concat()
+        reader.remarks().concat()
     };
     // A socket's file is listed, but opening it fails, as on a bad sector.
     let spoil = |name: &str| {
@@ -108,17 +108,39 @@ async fn an_earlier_base_stands_in_for_one_that_gives_read_errors() {
     assert!(error.contains("shards/0/parts") && error.contains("cannot be read"), "{error}");
 }
 
+async fn alerts(cluster: &Cluster) -> f64 {
+    let mut count = 0.0;
+    for node in NYC {
+        count += cluster.metric(node, "roost_backup_gaps_total").await;
+    }
+    count
+}
+
+#[tokio::test]
+async fn a_leader_finds_that_a_log_file_or_a_charter_from_before_its_last_base_is_missing() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    back_up_with_two_bases(&cluster, disk.path()).await;
+    let log = log_files(disk.path(), 0).remove(2);
+    let number = log.to_str().unwrap().rsplit('-').next().unwrap();
+    let charter = disk.path().join(format!("charters/{number}-20"));
+    for (file, folder) in [(&log, "shards/0/log"), (&charter, "charters")] {
+        let before = alerts(&cluster).await;
+        fs::remove_file(file).unwrap();
+        review_now(&cluster, disk.path()).await;
+        until("a node raises the alert, and names the file", async || {
+            let is_named = |line: &str| line.contains("an older file") && line.contains(folder);
+            let has_named = NYC.iter().any(|it| cluster.log(it).lines().any(is_named));
+            (has_named && alerts(&cluster).await > before).then_some(())
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn a_leader_finds_damage_from_before_its_last_base() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
     let [first, _] = back_up_with_two_bases(&cluster, disk.path()).await;
-    let alerts = async || {
-        let mut count = 0.0;
-        for node in NYC {
-            count += cluster.metric(node, "roost_backup_gaps_total").await;
-        }
-        count
-    };
+    let alerts = async || alerts(&cluster).await;
     let status = async || cluster.roost(&["backup", "status", "--json"]).await.json();
     let (before, start) = (alerts().await, status().await["restorable"][0]["from"].take());
 
