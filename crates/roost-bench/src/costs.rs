@@ -33,6 +33,16 @@ pub struct Usage {
     pub resident_mib: Vec<f64>,
     pub cpu_seconds_by_node: BTreeMap<String, f64>,
     pub thread_kinds: BTreeMap<String, ThreadKind>,
+    /// Every counter that rose, by its name in `/metrics`.
+    pub counters: BTreeMap<String, Rise>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Rise {
+    pub total: f64,
+    pub most: f64,
+    /// The node on which it rose most.
+    pub node: String,
 }
 
 /// Each metric, summed over its labels.
@@ -87,7 +97,7 @@ pub async fn of_cluster(stage: &Stage<'_>) -> Option<Usage> {
 
 impl Usage {
     fn add(&mut self, node: &str, first: &Metrics, last: &Metrics) {
-        let rise = |name| last.get(name) - first.get(name);
+        let rise = |name: &str| last.get(name) - first.get(name);
         let cpu_seconds = rise("process_cpu_seconds_total");
         let restarted = cpu_seconds < 0.0 || rise("process_start_time_seconds") > 0.0;
         if restarted {
@@ -103,6 +113,13 @@ impl Usage {
         self.moves += rise("roost_moves_total");
         self.links += last.get("roost_links");
         self.threads += last.get("process_threads");
+        for name in last.0.keys().filter(|name| name.ends_with("_total") && rise(name) > 0.0) {
+            let counter = self.counters.entry(name.clone()).or_default();
+            counter.total += rise(name);
+            if rise(name) > counter.most {
+                (counter.most, counter.node) = (rise(name), node.to_owned());
+            }
+        }
     }
 }
 

@@ -24,6 +24,8 @@ mod world;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
+
 pub use args::BenchArgs;
 pub use demo::demo;
 pub use job::Job;
@@ -38,6 +40,10 @@ pub fn run(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     let Some(report) = engine::run(name, workload, options)? else {
         return Ok(ExitCode::SUCCESS);
     };
+    if let Some(path) = &options.save {
+        std::fs::write(path, serde_json::to_string(&report)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     if options.json {
         println!("{}", serde_json::to_string(&report)?);
     } else if options.line && report.passed {

@@ -21,14 +21,17 @@ pub(crate) struct Options {
     #[arg( value_parser = value_parser!(u32).range(1..=86_400))]
     pub seconds: u32,
     /// Seconds of load before measuring
-    #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(0..=3_600))]
-    pub warmup: u32,
+    #[arg(long, default_value_t = 3.0, value_parser = within(0.0..=3_600.0))]
+    pub warmup: f64,
     /// Fixes the traffic and the faults [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
     /// Print the report as one line of JSON
     #[arg(long)]
     pub json: bool,
+    /// Also write the report to this file, as JSON
+    #[arg(long, value_name = "FILE")]
+    pub save: Option<PathBuf>,
     /// Print the main figures in one line, and the whole report only if the run fails
     #[arg(long, conflicts_with = "json")]
     pub line: bool,
@@ -37,6 +40,9 @@ pub(crate) struct Options {
     /// Have the nodes record where writes' time goes, hop by hop, which costs them a little
     #[arg(long)]
     pub trace: bool,
+    /// Trace the end of the warm-up instead, so that the figures do not pay for it
+    #[arg(long, conflicts_with = "trace")]
+    pub trace_warmup: bool,
     /// Also write every request and its answer to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -49,6 +55,9 @@ pub(crate) struct Options {
     /// Start measuring no sooner than this, so that faults from outside can be timed
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = within(0.0..=1e10))]
     pub start_at: Option<f64>,
+    /// Read that time from standard input, once the objects are set up
+    #[arg(long, conflicts_with = "start_at")]
+    pub ask_start: bool,
     /// Threads that send requests [default: enough for the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,

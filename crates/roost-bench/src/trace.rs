@@ -1,6 +1,8 @@
-//! Where writes' time goes inside the nodes, as they record it while the run is measured.
+//! Where writes' time goes inside the nodes, as they record it under the load.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,6 +15,9 @@ use crate::run::Stage;
 
 /// A node records for a second.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// Enough for that, and for the nodes to have answered before measuring begins.
+pub const WARMUP_SECONDS: f64 = 1.1;
+const BUSIEST_OWNERS: usize = 5;
 
 /// In the order in which they are printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,21 +41,57 @@ pub enum Step {
 
 pub type Trace = BTreeMap<Step, Summary>;
 
-pub async fn record(stage: &Stage<'_>) -> Result<Trace> {
-    let nodes = stage.world().client_of_each_node(PATIENCE)?;
-    let ask = async |node: &Client| {
-        node.request::<BTreeMap<Step, BTreeMap<u64, u64>>>(Method::GET, "/v1/admin/trace", &())
-            .await
-    };
-    let mut steps = BTreeMap::<Step, Latencies>::new();
-    while stage.reach(0.0).await && stage.second() < stage.window.seconds() - 0.5 {
-        let answers = try_join_all(nodes.iter().map(ask)).await;
+#[derive(Default, Serialize)]
+pub struct Traces {
+    /// Of all nodes together.
+    #[serde(skip_serializing_if = "Trace::is_empty")]
+    pub trace: Trace,
+    /// Of those that took the most writes as owners, busiest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub busiest_owners: Vec<NodeTrace>,
+}
+
+#[derive(Serialize)]
+pub struct NodeTrace {
+    pub node: String,
+    pub trace: Trace,
+}
+
+/// For each step, how often it took so many microseconds.
+type Counts = BTreeMap<Step, BTreeMap<u64, u64>>;
+
+/// Records second after second, for as long as the next would begin within `starts`.
+pub async fn record(stage: &Stage<'_>, starts: Range<f64>) -> Result<Traces> {
+    let clients = stage.world().client_of_each_node(PATIENCE)?;
+    let ask =
+        async |node: &Client| node.request::<Counts>(Method::GET, "/v1/admin/trace", &()).await;
+    let mut nodes = Vec::from_iter(stage.world().cluster.nodes.iter().map(|it| (it, Vec::new())));
+    while stage.reach(starts.start).await && stage.second() < starts.end {
+        let answers = try_join_all(clients.iter().map(ask)).await;
         let answers = answers.context("cannot trace a node, which needs release 0.3.0 or later")?;
-        for (step, counts) in answers.into_iter().flatten() {
-            let times = steps.entry(step).or_default();
-            counts.into_iter().for_each(|(micros, count)| times.add_many(micros, count));
-        }
+        nodes.iter_mut().zip(answers).for_each(|((_, seconds), counts)| seconds.push(counts));
     }
-    steps.remove(&Step::Unknown);
-    Ok(steps.into_iter().map(|(step, times)| (step, times.summary())).collect())
+    nodes.sort_by_cached_key(|(_, seconds)| Reverse(seconds.iter().map(owned_writes).sum::<u64>()));
+    let busiest = nodes.iter().take(BUSIEST_OWNERS);
+    Ok(Traces {
+        trace: summarize(nodes.iter().flat_map(|(_, seconds)| seconds)),
+        busiest_owners: Vec::from_iter(busiest.map(|(node, seconds)| NodeTrace {
+            node: node.name.clone(),
+            trace: summarize(seconds),
+        })),
+    })
+}
+
+fn owned_writes(counts: &Counts) -> u64 {
+    let steps = [Step::WriteOwnedHere, Step::OwnerReplies];
+    steps.iter().filter_map(|step| counts.get(step)).flat_map(BTreeMap::values).sum()
+}
+
+fn summarize<'a>(all: impl IntoIterator<Item = &'a Counts>) -> Trace {
+    let mut steps = BTreeMap::<Step, Latencies>::new();
+    for (&step, counts) in all.into_iter().flatten().filter(|(step, _)| **step != Step::Unknown) {
+        let times = steps.entry(step).or_default();
+        counts.iter().for_each(|(&micros, &count)| times.add_many(micros, count));
+    }
+    steps.into_iter().map(|(step, times)| (step, times.summary())).collect()
 }

@@ -7,9 +7,11 @@ use serde::Serialize;
 
 use super::misses::{Miss, MissTally, Misses};
 use super::near::Reach;
+use super::owners::{Owner, OwnerTally};
 use super::{GOAL_MS, History, Latencies, Summary};
 use crate::job::Sample;
 use crate::run::Window;
+use crate::world::Geography;
 
 /// The kinds of request that are timed apart. One request may be of several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -58,6 +60,8 @@ pub struct Figures {
     pub over_10_ms: BTreeMap<Kind, Misses>,
     pub latency: BTreeMap<Kind, Summary>,
     pub near_writes_by_class: BTreeMap<Class, Summary>,
+    /// The owners' sites with the most near writes over 10 ms.
+    pub most_misses: Vec<Owner>,
     pub worst_second: Second,
     pub seconds: Vec<Second>,
     pub groups: BTreeMap<String, Group>,
@@ -101,6 +105,7 @@ pub struct Tally {
     kinds: BTreeMap<Kind, Latencies>,
     classes: BTreeMap<Class, Latencies>,
     misses: MissTally,
+    owners: OwnerTally,
     whole: Series,
     groups: BTreeMap<String, Series>,
     send_delay: Latencies,
@@ -121,6 +126,7 @@ impl Tally {
             kinds: BTreeMap::from([(Kind::NearWrites, Latencies::default())]),
             classes: BTreeMap::new(),
             misses: MissTally::default(),
+            owners: OwnerTally::default(),
             whole: Series::new(window),
             groups: BTreeMap::new(),
             send_delay: Latencies::default(),
@@ -161,6 +167,7 @@ impl Tally {
                 time(Kind::NearWritesBestPath, history.best_path_ms(sample));
                 time(Kind::NearWritesFromActualSend, ms - sample.send_delay_ms());
                 self.classes.entry(sample.object.class).or_default().add(ms);
+                self.owners.add_near_write(history, sample);
             }
             Reach::Near => time(Kind::of_near(sample), ms),
             Reach::Far => time(Kind::FarBeyondPath, history.beyond_path_ms(sample)),
@@ -188,7 +195,7 @@ impl Tally {
         self.send_delay.add(sample.send_delay_ms());
     }
 
-    pub fn figures(self) -> Figures {
+    pub fn figures(self, map: &Geography) -> Figures {
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let writes = self.kinds.get(&Kind::Writes).map_or(0, Latencies::count);
         let Group { objects, owner_changes, all, seconds, .. } = self.whole.finish();
@@ -205,6 +212,7 @@ impl Tally {
             over_10_ms: self.misses.shares(),
             latency: summaries(self.kinds),
             near_writes_by_class: summaries(self.classes),
+            most_misses: self.owners.worst(map),
             worst_second: seconds.iter().max_by(by_near_p99).copied().unwrap_or_default(),
             seconds,
             groups: self.groups.into_iter().map(|(name, series)| (name, series.finish())).collect(),

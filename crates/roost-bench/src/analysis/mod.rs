@@ -10,6 +10,7 @@ mod history;
 mod latencies;
 mod misses;
 mod near;
+mod owners;
 mod study;
 
 use std::fs::File;
@@ -92,7 +93,7 @@ impl Analysis<'_> {
         }
         let Totals { tally, study, history_file } = totals.into_inner().expect("nothing panicked");
         history_file.map(|mut file| file.flush()).transpose()?;
-        let figures = tally.figures();
+        let figures = tally.figures(self.map);
         let evidence = Evidence { figures: &figures, usage: self.usage };
         check.violations.extend(study.iter().flat_map(|study| study.violations()).cloned());
         let findings = study.map(|study| study.conclude(&evidence)).unwrap_or_default();
@@ -185,6 +186,20 @@ mod tests {
         let samples = [first, lost, read];
         assert_eq!(analyse(&samples, 1_000).check.violations[0].promise, Promise::Durable);
         assert!(analyse(&samples, 3_000).check.passed());
+    }
+
+    #[test]
+    fn owners_are_ranked_by_their_near_writes_that_missed() {
+        let writes = [(0, 12), (1, 15), (1, 30), (1, 5), (2, 9)].into_iter().enumerate();
+        let samples = writes.map(|(nth, (owner, ms))| {
+            let mut sample = Sample::put(0, owner, 2.0 + nth as f64);
+            sample.operation.ended = sample.due + ms * 1_000;
+            sample
+        });
+        let samples = Vec::from_iter([Sample::put(0, 0, 0.0)].into_iter().chain(samples));
+        let (owners, map) = (analyse(&samples, 0).figures.most_misses, Geography::two_metros());
+        let owners = owners.iter().map(|it| (&*it.site, it.misses, it.near_writes.count));
+        assert_eq!(Vec::from_iter(owners), [(map.name(1), 2, 3), (map.name(0), 1, 1)]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
@@ -36,7 +36,7 @@ use crate::options::Options;
 use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Account, Observed, Report, Setting};
 use crate::run::{Run, SampleLog, Stage, Troubles, Window};
-use crate::trace::{self, Trace};
+use crate::trace::{self, Traces};
 use crate::world::World;
 
 /// Time for every generator to hear when the load starts.
@@ -50,6 +50,11 @@ pub fn run(
     workload: &dyn Workload,
     options: &Options,
 ) -> Result<Option<Report>> {
+    ensure!(
+        !options.trace_warmup || options.warmup >= trace::WARMUP_SECONDS,
+        "--trace-warmup needs a warm-up of {} s or more",
+        trace::WARMUP_SECONDS
+    );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let world = runtime.block_on(World::discover(&options.target))?;
     let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms(workload, options))?;
@@ -58,7 +63,7 @@ pub fn run(
         rng: Rng::with_seed(post.terms.seed),
         asked_rate: options.rate.map(f64::from),
         seconds: options.seconds.into(),
-        warmup: options.warmup.into(),
+        warmup: options.warmup,
     };
     let mut plan = workload.plan(&mut brief)?;
     if !fleet.leads() {
@@ -151,9 +156,9 @@ impl Generator<'_> {
         plan: &mut Plan,
         rng: Rng,
     ) -> Result<(Observed, SideCpu)> {
-        let (warmup, seconds) = (f64::from(self.options.warmup), f64::from(self.options.seconds));
+        let (warmup, seconds) = (self.options.warmup, f64::from(self.options.seconds));
         let (clock, lead_in) = (&senders.run.clock, HEAD_START + (warmup * 1e6) as Micros);
-        let asked = self.options.start_at.map_or(0, |seconds| clock.at_unix(seconds));
+        let asked = self.asked_start()?.map_or(0, |seconds| clock.at_unix(seconds));
         let start = self.fleet.meet(clock, asked.saturating_sub(lead_in))? + lead_in;
         let start_unix = clock.unix_of(start);
         announce(
@@ -180,19 +185,31 @@ impl Generator<'_> {
         let beside = async {
             let usage = async { if leads { costs::of_cluster(stage).await } else { None } };
             let trace = async {
-                if !(leads && self.options.trace) {
-                    return Ok(Trace::new());
-                }
-                trace::record(stage).await.inspect_err(|_| stage.live().interrupt())
+                let starts = match self.options {
+                    Options { trace: true, .. } if leads => 0.0..seconds - 0.5,
+                    Options { trace_warmup: true, .. } if leads => -trace::WARMUP_SECONDS..-0.5,
+                    _ => return Ok(Traces::default()),
+                };
+                trace::record(stage, starts).await.inspect_err(|_| stage.live().interrupt())
             };
             let (scripts, usage, trace, cpu) =
                 tokio::join!(scripts, usage, trace, costs::of_generator(stage));
             scripts.into_iter().collect::<Result<()>>().and(trace).map(|trace| (usage, trace, cpu))
         };
-        let (usage, trace, cpu) =
+        let (usage, traces, cpu) =
             self.alongside(|| senders.send(Pace::OpenLoop(window), jobs), beside)?;
         self.read_back = read_back;
-        Ok((Observed { window, start_unix, usage, trace, events: stage.take_events() }, cpu))
+        Ok((Observed { window, start_unix, usage, traces, events: stage.take_events() }, cpu))
+    }
+
+    fn asked_start(&self) -> Result<Option<f64>> {
+        if !self.options.ask_start {
+            return Ok(self.options.start_at);
+        }
+        announce(self.options, &self.run, "waiting for the time to start");
+        let line = std::io::stdin().lines().next().context("no time to start was given")??;
+        let start = line.trim().parse().ok().filter(|it| (0.0..=1e10).contains(it));
+        start.map(Some).with_context(|| format!("{line:?} is no Unix time in seconds"))
     }
 
     /// Runs `send` on another thread and `beside` on this one. If `send` fails, `beside` is asked

@@ -11,6 +11,7 @@ impl Display for Figures {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_latencies(f)?;
         self.write_misses(f)?;
+        self.write_owners(f)?;
         self.write_shares(f)
     }
 }
@@ -34,6 +35,19 @@ impl Figures {
             row(f, "  its near writes", &group.near_writes)?;
         }
         Ok(())
+    }
+
+    fn write_owners(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if !self.most_misses.is_empty() {
+            writeln!(
+                f,
+                "\nnear writes by owner, where most took over 10 ms, in the first table's columns"
+            )?;
+        }
+        self.most_misses.iter().try_for_each(|owner| {
+            row(f, &format!("{}: {} missed", owner.site, owner.misses), &owner.near_writes)?;
+            row(f, "  beyond path", &owner.beyond_path)
+        })
     }
 
     fn write_shares(&self, f: &mut Formatter<'_>) -> fmt::Result {

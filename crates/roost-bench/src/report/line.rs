@@ -42,7 +42,7 @@ impl Display for Line<'_> {
                 write!(f, " {name} {:.0}/{:.0}%", kind.cores * 100.0, kind.busiest * 100.0)?;
             }
         }
-        for (nth, (step, it)) in self.0.trace.iter().enumerate() {
+        for (nth, (step, it)) in self.0.traces.trace.iter().enumerate() {
             let gap = if nth == 0 { " |" } else { "," };
             write!(f, "{gap} {} {:.2}/{:.2}", words(step)?, it.p50_ms, it.p99_ms)?;
         }

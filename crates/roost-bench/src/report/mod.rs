@@ -13,7 +13,7 @@ use crate::costs::{SideCpu, Usage};
 use crate::options::Options;
 use crate::plan::{PEAK_RATE_PER_NODE, Plan};
 use crate::run::{Event, Troubles, Window};
-use crate::trace::Trace;
+use crate::trace::Traces;
 use crate::world::World;
 
 /// What the load phase leaves behind besides its samples.
@@ -21,7 +21,7 @@ pub struct Observed {
     pub window: Window,
     pub start_unix: f64,
     pub usage: Option<Usage>,
-    pub trace: Trace,
+    pub traces: Traces,
     pub events: Vec<Event>,
 }
 
@@ -52,8 +52,8 @@ pub struct Report {
     pub figures: Figures,
     pub findings: Findings,
     pub costs: Option<Costs>,
-    #[serde(skip_serializing_if = "Trace::is_empty")]
-    pub trace: Trace,
+    #[serde(flatten)]
+    pub traces: Traces,
     pub generator: Generator,
     pub troubles: Troubles,
     pub events: Vec<Event>,
@@ -158,7 +158,7 @@ impl Report {
             figures,
             findings,
             costs,
-            trace: observed.trace,
+            traces: observed.traces,
             generator,
             troubles,
             events: observed.events,

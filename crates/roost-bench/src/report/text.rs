@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::figures::{row, words};
 use super::{Costs, Report, Setting};
+use crate::trace::Traces;
 
 const VIOLATIONS_SHOWN: usize = 10;
 
@@ -34,12 +35,22 @@ impl Report {
     }
 
     fn write_trace(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if self.trace.is_empty() {
+        let Traces { trace, busiest_owners } = &self.traces;
+        if trace.is_empty() {
             return Ok(());
         }
         writeln!(f, "\ninside the nodes, in the columns of the first table")?;
-        self.trace.iter().try_for_each(|(step, times)| row(f, &words(step)?, times))?;
-        writeln!(f)
+        trace.iter().try_for_each(|(step, times)| row(f, &words(step)?, times))?;
+        write!(f, "\n{:26}", "busiest owners, p50 / p99")?;
+        busiest_owners.iter().try_for_each(|it| write!(f, "{:>17}", it.node))?;
+        for step in trace.keys() {
+            write!(f, "\n{:26}", words(step)?)?;
+            for times in busiest_owners.iter().map(|it| it.trace.get(step)) {
+                let times = times.map(|it| format!("{:.2} / {:.2}", it.p50_ms, it.p99_ms));
+                write!(f, "{:>17}", times.unwrap_or_default())?;
+            }
+        }
+        writeln!(f, "\n")
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {

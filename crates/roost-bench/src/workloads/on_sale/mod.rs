@@ -14,6 +14,7 @@ use self::ranking::Ranking;
 use self::rough::RoughBuyers;
 use self::smooth::SmoothBuyers;
 use super::WRITE_SHARE;
+use crate::analysis::{History, Study};
 use crate::faults::SlowLinks;
 use crate::job::Object;
 use crate::options::within;
@@ -107,7 +108,17 @@ impl OnSale {
 
 impl Workload for OnSale {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
-        Ok(self.plan_with_busy_sites(brief).0)
+        let buyers = self.buyers(brief);
+        let busy = buyers.busy_sites();
+        Ok(self.plan_of(brief, buyers.stream, &busy).with_study(Busiest(buyers.busiest)))
+    }
+}
+
+struct Busiest(Vec<Object>);
+
+impl Study for Busiest {
+    fn observe(&mut self, history: &History<'_>) -> Option<String> {
+        self.0.contains(&history.object()).then(|| "the ten busiest objects".to_owned())
     }
 }
 
