@@ -1,0 +1,98 @@
+//! What can make a run's figures better or worse than the design's, though every answer was right.
+
+use roost_dilation::{Nanos, Totals};
+
+use crate::options::K;
+use crate::steering::PRECISE;
+use crate::threads::NodeLoad;
+
+/// Of the nodes' work.
+const MOST_LOST: f64 = 0.02;
+
+pub struct Evidence<'a> {
+    pub k: f64,
+    pub cores_per_node: u32,
+    /// Of all nodes' threads.
+    pub totals: Totals,
+    pub nodes: &'a [NodeLoad],
+    pub generator_kept_up: bool,
+    /// With those that were lost on purpose.
+    pub nodes_that_lasted: usize,
+}
+
+impl Evidence<'_> {
+    pub fn lateness(&self) -> Nanos {
+        self.totals.late / self.totals.timed_wakes.max(1)
+    }
+}
+
+pub fn about(run: &Evidence<'_>) -> Vec<String> {
+    let Evidence { k, cores_per_node, totals, nodes, .. } = *run;
+    let mut doubts = Vec::new();
+    if k < K {
+        doubts.push(format!("K is {k}, and any below {K} flatters the figures"));
+    }
+    let greedy = nodes.iter().filter(|it| it.peak_cores > f64::from(cores_per_node));
+    if let Some(worst) = greedy.clone().max_by(|a, b| a.peak_cores.total_cmp(&b.peak_cores)) {
+        doubts.push(format!(
+            "{} nodes used more than their {cores_per_node} cores: {} used {:.2} at its peak",
+            greedy.count(),
+            worst.node,
+            worst.peak_cores
+        ));
+    }
+    let lost = totals.lost as f64 / totals.charged.max(1) as f64;
+    if run.lateness() > 2 * PRECISE || lost > MOST_LOST {
+        doubts.push(format!(
+            "the machine was too busy: threads woke {} µs late, and lost {:.1}% of their working time",
+            run.lateness() / 1_000,
+            lost * 100.0
+        ));
+    }
+    if !run.generator_kept_up {
+        doubts.push("the generator fell behind".to_owned());
+    }
+    if let missing @ 1.. = nodes.len().saturating_sub(run.nodes_that_lasted) {
+        doubts.push(format!("{missing} nodes restarted or gave no metrics"));
+    }
+    doubts
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_dilation::{MICRO, SECOND};
+
+    use super::*;
+
+    #[test]
+    fn a_sound_run_raises_no_doubt_and_each_flaw_raises_its_own() {
+        let node = NodeLoad {
+            node: "lon1-0".into(),
+            cores: 3.0,
+            peak_cores: 7.9,
+            checkpointed: false,
+            threads: Vec::new(),
+        };
+        let totals =
+            Totals { charged: SECOND, timed_wakes: 10, late: 200 * MICRO, ..Totals::default() };
+        let sound = Evidence {
+            k: K,
+            cores_per_node: 8,
+            totals,
+            nodes: &[node],
+            generator_kept_up: true,
+            nodes_that_lasted: 1,
+        };
+        assert_eq!(about(&sound), [""; 0]);
+        for (flawed, doubt) in [
+            (Evidence { k: 0.42, ..sound }, "K is 0.42"),
+            (Evidence { cores_per_node: 7, ..sound }, "lon1-0 used 7.90"),
+            (Evidence { totals: Totals { late: 500 * MICRO, ..totals }, ..sound }, "50 µs late"),
+            (Evidence { totals: Totals { lost: SECOND / 20, ..totals }, ..sound }, "lost 5.0%"),
+            (Evidence { generator_kept_up: false, ..sound }, "generator"),
+            (Evidence { nodes_that_lasted: 0, ..sound }, "1 nodes restarted"),
+        ] {
+            assert!(matches!(&about(&flawed)[..], [it] if it.contains(doubt)), "{doubt}");
+        }
+    }
+}

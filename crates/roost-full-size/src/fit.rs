@@ -1,0 +1,99 @@
+//! Fits K, so that the canary costs what it does undilated.
+//!
+//! Hundreds of nodes share each real core's caches, which makes their work dearer than on machines
+//! of their own. The canary's cost is not proportional to K, since a node that has time to spare
+//! makes smaller batches. So K is corrected again and again during one run.
+
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use crate::builds::Build;
+use crate::cluster::Cluster;
+use crate::generator::{BenchReport, Generator, Phase};
+use crate::isolation::Isolation;
+use crate::load::{Load, WARMUP_SECONDS};
+
+const UNDILATED_RUNS: usize = 3;
+const REST_SECONDS: f64 = 2.0;
+const POLL: Duration = Duration::from_millis(50);
+/// The kernel's threads that write the log. A dilated disk costs no processor time.
+const DISK_THREADS: &str = "iou-wrk";
+
+#[derive(Serialize)]
+pub struct Fit {
+    /// What a request of the canary cost in each run, from least to most.
+    pub undilated_micros: Vec<f64>,
+    /// Every value that K has had, for a tenth of a second each.
+    #[serde(skip)]
+    tried: Vec<f64>,
+}
+
+impl Fit {
+    pub fn measure_undilated(
+        isolation: &Isolation,
+        release: &Build,
+        generator: &std::path::Path,
+        canary: &Load,
+    ) -> Result<Self> {
+        let run = |nth| {
+            let name = format!("undilated-{nth}");
+            let mut cluster =
+                Cluster::start(isolation, &name, Command::new(&release.program), canary)?;
+            wait_until(|| cluster.serves())?;
+            let mut generator =
+                Generator::start(isolation, Command::new(generator), &cluster, canary)?;
+            wait_until(|| generator.has_reached(Phase::SetUp))?;
+            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+            generator.measure_from(now + REST_SECONDS + WARMUP_SECONDS)?;
+            let micros = cost_of(&generator.report()?)?;
+            eprintln!("undilated, a request of the canary costs {micros:.0} µs");
+            Ok(micros)
+        };
+        let mut undilated_micros = (0..UNDILATED_RUNS).map(run).collect::<Result<Vec<_>>>()?;
+        undilated_micros.sort_by(f64::total_cmp);
+        Ok(Self { undilated_micros, tried: Vec::new() })
+    }
+
+    /// The next K, given what a request of the canary has just cost at this one.
+    pub fn correct(&mut self, k: f64, micros: f64) -> f64 {
+        self.tried.push(k);
+        k * (self.undilated_micros[UNDILATED_RUNS / 2] / micros).clamp(0.85, 1.15)
+    }
+
+    /// The mean over the later half of the run.
+    pub fn k(&self) -> f64 {
+        let settled = &self.tried[self.tried.len() / 2..];
+        settled.iter().sum::<f64>() / settled.len() as f64
+    }
+}
+
+fn wait_until(mut is_over: impl FnMut() -> Result<bool>) -> Result<()> {
+    while !is_over()? {
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+fn cost_of(report: &BenchReport) -> Result<f64> {
+    ensure!(report.passed(), "the undilated canary failed:\n{}", report.text);
+    let kinds =
+        report.json["costs"]["thread_kinds"].as_object().context("no thread was measured")?;
+    let kinds = kinds.iter().filter(|(name, _)| *name != DISK_THREADS);
+    let cores: f64 = kinds.filter_map(|(_, kind)| kind["cores"].as_f64()).sum();
+    Ok(cores * report.number("/nodes")? / report.number("/rate")? * 1e6)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_finds_k_though_half_of_the_cost_does_not_follow_it() {
+        let mut fit = Fit { undilated_micros: vec![150.0, 190.0, 400.0], tried: Vec::new() };
+        (0..46).fold(1.0, |k, _| fit.correct(k, 90.0 + 200.0 * k));
+        assert!((fit.k() - 0.5).abs() < 0.001, "{}", fit.k());
+    }
+}
