@@ -106,6 +106,7 @@ mod timed_shop;
 mod timer_floods;
 mod trusted_keys;
 mod upgrades;
+mod visitor_keys;
 mod watched_rows;
 mod watches;
 mod wide_shards;

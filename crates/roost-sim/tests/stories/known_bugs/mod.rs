@@ -10,4 +10,3 @@ mod outages;
 mod repairs;
 pub mod setup;
 mod slow_links;
-mod visitors;
