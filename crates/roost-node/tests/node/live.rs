@@ -215,7 +215,8 @@ async fn a_version_that_a_client_has_seen_holds_up_no_topic_and_no_visit() {
     let client = cluster.client(1).with("last-event-id", 1000);
     for path in ["r@a/numbers", "r@a/join?user=ann"] {
         let mut events =
-            streams::Events::at(&client, &format!("/v1/objects/room/{path}"), "").await;
+            streams::Events::at(&client, &format!("/v1/objects/room/{path}"), "; renewals=on")
+                .await;
         assert!(timeout(Duration::from_secs(60), events.next()).await.unwrap().is_some());
     }
 }
@@ -224,7 +225,7 @@ async fn a_version_that_a_client_has_seen_holds_up_no_topic_and_no_visit() {
 async fn a_user_needs_each_methods_right_and_cannot_make_a_gateways_calls() {
     let (cluster, signer, _) = production().await;
     let ann = bearing(&cluster.client(0), &signer.sign("user", "ann", "default", 600));
-    let watcher = ann.with("accept", "text/event-stream");
+    let watcher = ann.with("accept", "text/event-stream; renewals=on");
     for (path, status) in [
         ("ann~1/numbers", 200),
         ("ann~1/numbers?extra=1", 422),
@@ -287,7 +288,7 @@ async fn a_new_listener_at_a_far_node_hears_nothing_that_it_may_have_heard_at_a_
 #[tokio::test]
 async fn an_attendance_is_not_current_once_its_gateway_has_been_cut_off_for_five_seconds() {
     let cluster = Cluster::start().await;
-    let watcher = cluster.client(4).with("accept", "text/event-stream");
+    let watcher = cluster.client(4).with("accept", "text/event-stream; renewals=on");
     let open = async || watcher.open("GET", "/v1/objects/room/r@a/join?user=bob", "".into()).await;
     let first_tab = open().await;
     assert_eq!(first_tab.status(), 200);
@@ -331,21 +332,14 @@ async fn a_visitor_whose_client_has_frozen_leaves_and_an_idle_one_stays() {
     until_present(&observer, &["Http1", "Http2", "WebSocket"]).await;
 }
 
-// A visitor who froze later, and could be seen to, shows that the time for noticing has passed.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_frozen_visitor_leaves_though_its_stream_offered_no_renewals() {
+async fn a_stream_that_offers_no_renewals_makes_nobody_present() {
     let cluster = Cluster::start().await;
     let plain = cluster.client(1).with("accept", "text/event-stream");
-    let unread = plain.open("GET", "/v1/objects/room/r@a/join?user=curl", "".into()).await;
-    assert_eq!(unread.status(), 200);
-    let _frozen = attend_and_freeze(&cluster, Protocol::Http1).await;
+    let refused = plain.get("/v1/objects/room/r@a/join?user=curl").await;
+    assert_eq!(refused.refusal(), (400, "renewals_needed"));
     let observer = through(&cluster, &[4], Protocol::Auto);
     let room = observer.object("room", "r@a");
-    let mut log = room.follow::<String>("log", &(), 0).unwrap();
-    let later_leaves = async { while !log.next().await.unwrap().value.starts_with("-frozen") {} };
-    timeout(Duration::from_secs(120), later_leaves).await.expect("no frozen visitor has left");
     let page = room.read::<ListPage<String>>("log", &json!({"from": 0})).await.unwrap().result;
-    let last = page.entries.iter().rfind(|entry| entry.value.ends_with("curl")).unwrap();
-    assert!(last.value == "-curl", "KNOWN BUG: its stream carries nothing back, so it stays");
+    assert!(page.entries.is_empty());
 }

@@ -24,7 +24,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::accept::{self, Wanted};
 use super::routes::Exchange;
-use super::watching::{VISITOR_SILENT_FOR, Watching};
+use super::watching::{VISITOR_SILENT_FOR, Watching, is_join};
 use crate::front::Front;
 use crate::front::client::Place;
 use crate::front::client::connections::Offered;
@@ -63,6 +63,13 @@ pub async fn watch(
     after: Option<Version>,
 ) -> Result<Response, Problem> {
     let asked_at = Instant::now();
+    if is_join(&exchange.node, &object, &call.method)
+        && !accept::offers_renewals(&exchange.head.headers)
+    {
+        let detail = "a stream cannot show that its visitor is alive, so add `renewals=on` to \
+                      `Accept` and open it anew within 45 s, or use a WebSocket";
+        return Err(Problem::new(400, "renewals_needed", detail));
+    }
     let (node, place, busy) =
         (exchange.node.clone(), exchange.place.clone(), exchange.place.busy());
     let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
@@ -72,7 +79,7 @@ pub async fn watch(
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
     let has_heartbeats =
         are_wanted_by_a_browser(wishes) || accept::wanted(wishes) == Wanted::EventsWithHeartbeats;
-    let needs_renewal = watching.is_visit && accept::offers_renewals(wishes);
+    let needs_renewal = watching.is_visit;
     let events = Events {
         node,
         grant,
