@@ -90,20 +90,3 @@ export function afterDoubt(error: RoostError): RoostError {
   if (error.refused) return error;
   return new RoostError({ ...error, outcome: "unknown" }, { cause: error.cause });
 }
-
-/** Whether an error is a node's own, and not that of a proxy on the way. */
-export function isProblem(response: Response): boolean {
-  return response.headers.get("content-type")?.startsWith("application/problem+json") ?? false;
-}
-
-export async function readError(response: Response): Promise<RoostError> {
-  const { status } = response;
-  const text = await response.text();
-  if (isProblem(response)) {
-    return new RoostError({ ...(JSON.parse(text) as Problem), status });
-  }
-  // It came from a proxy, which cannot know what became of the request.
-  const detail = `${response.url} answered ${status}`;
-  const retryable = status >= 500 || status === OVERLOADED;
-  return new RoostError({ status, code: "bad_gateway", detail, retryable, outcome: "unknown" });
-}

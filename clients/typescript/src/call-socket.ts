@@ -5,8 +5,8 @@
 
 import type { Socket } from "node:net";
 import WebSocket from "ws";
-import { type Answer, type Problem, RoostError } from "./answer.js";
-import type { Correction } from "./cluster-time.js";
+import { RoostError } from "./answer.js";
+import { isAnswer, isProblem, membersOf } from "./forms.js";
 import { readJson } from "./json.js";
 import type { Exchange, Failure, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
@@ -15,10 +15,6 @@ import type { Trickle } from "./trickle.js";
 export const IDLE_MS = 4_000;
 /** A call that gives up leaves its frame in the buffer, so a slow link could fill it without end. */
 const MAX_UNSENT_BYTES = 16 << 20;
-
-type Frame = { id: number | null } & (Answer | { error: FrameProblem });
-/** A frame has no `Retry-After`, so this says the seconds if they are more than one. */
-type FrameProblem = Problem & Correction & { retry_after?: number };
 
 interface Waiter {
   resolve(reply: Success | Failure): void;
@@ -107,17 +103,10 @@ export class CallSocket {
   #receive(text: string): void {
     this.#arrivingSince = undefined;
     try {
-      const frame = readJson(text) as Frame;
+      const frame = membersOf(readJson(text));
       // Nothing says which call this is about, so all of them must be sent again.
       if (typeof frame.id !== "number") throw new Error("the gateway could not read a frame");
-      const reply =
-        "error" in frame
-          ? {
-              error: new RoostError(frame.error),
-              retryAfterMs: (frame.error.retry_after ?? 1) * 1000,
-              correction: frame.error.time,
-            }
-          : { body: frame, owner: frame.owner };
+      const reply = replyIn(frame);
       this.#heardAt = Date.now();
       this.#hasAnswered = true;
       this.#take(frame.id)?.resolve(reply);
@@ -138,4 +127,16 @@ export class CallSocket {
     this.#waiters.clear();
     this.retire();
   }
+}
+
+function replyIn(frame: Record<string, unknown>): Success | Failure {
+  const { error, time } = frame;
+  if (isAnswer(frame)) return { body: frame, owner: frame.owner, time: time?.toString() };
+  if (!isProblem(error)) throw new Error("a frame is not a node's");
+  return {
+    error: new RoostError(error),
+    retryAfterMs: (error.retry_after ?? 1) * 1000,
+    time: time?.toString(),
+    correction: error.time,
+  };
 }

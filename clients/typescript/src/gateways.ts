@@ -6,6 +6,7 @@ import { afterDoubt, foreign, OVERLOADED, RoostError, unanswered, unsent } from 
 import { backoffMs, sleep, within } from "./backoff.js";
 import { ClusterTime } from "./cluster-time.js";
 import { Failback } from "./failback.js";
+import { NotFromNode } from "./forms.js";
 import type { Http } from "./http.js";
 import { optional } from "./inputs.js";
 import { LivenessProbe } from "./liveness-probe.js";
@@ -33,7 +34,7 @@ const ASK_TIME: Request = {
     method: "GET",
     path: "/v1/time",
     headers: { "roost-stamp": "0" },
-    ignoresResult: true,
+    isSuccess: () => true,
   }),
 };
 
@@ -133,7 +134,7 @@ export class Gateways {
       // Zero asks for the time.
       const reply = await this.#attempt(gateway, token, next, stamp ?? 0n, progress);
       this.#time.hear(reply.time);
-      if (next === ASK_TIME && ("body" in reply || !reply.error.retryable)) {
+      if (next === ASK_TIME && ("body" in reply || isTurnedAway(reply.error))) {
         // A proxy may not pass this path. The write itself is then refused with the time.
         mayAskTime = false;
         continue;
@@ -213,7 +214,8 @@ export class Gateways {
       return answer;
     } catch (cause) {
       signal?.throwIfAborted();
-      const error = unanswered(`${url} did not answer`, cause);
+      const why = cause instanceof NotFromNode ? `: ${cause.message}` : "";
+      const error = unanswered(`${url} did not answer${why}`, cause);
       return { error, retryAfterMs: 0, dismissed, socketBroke: bySocket && !timedOut };
     } finally {
       end(answered);
@@ -221,6 +223,10 @@ export class Gateways {
       signal?.removeEventListener("abort", cancel);
     }
   }
+}
+
+function isTurnedAway({ retryable, cause }: RoostError): boolean {
+  return !retryable || cause instanceof NotFromNode;
 }
 
 function signIn(token: Exclude<Token, string>): string | Promise<string> {

@@ -1,8 +1,10 @@
 // Single attempts over HTTP, by the caller's `fetch` or the global one.
+//
+// An answer counts only in a node's form. A success, whose form is plain enough for another server to
+// have too, also needs the node's `Roost-Time`, unless the way to its gateway drops that header.
 
-import { isProblem, readError, STALE_STAMP } from "./answer.js";
-import type { Correction } from "./cluster-time.js";
-import { readJson } from "./json.js";
+import { RoostError, STALE_STAMP } from "./answer.js";
+import { isAnswer, isProblem, NotFromNode, tryJson } from "./forms.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
 
@@ -10,9 +12,13 @@ export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
 const FETCH_AT_IMPORT = globalThis.fetch;
 const FRAGILE_PATH = /^\/v1\/[^?]*%2F[^?]*/;
+/** Every node refuses it, and every proxy that passes calls passes it. */
+const NO_OBJECT = "/v1/objects/-/-/-/-";
 
 export class Http {
   readonly #custom: Fetch | undefined;
+  /** The gateways from which `Roost-Time` is known to come. */
+  readonly #timed = new Set<string>();
 
   constructor(custom: Fetch | undefined) {
     this.#custom = custom;
@@ -44,26 +50,39 @@ export class Http {
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();
     const init = { method, headers, body, signal: attempt.signal };
-    const parse = request.ignoresResult ? () => undefined : readJson;
-    const reply = this.#exchange(gateway + path, init, trickle, parse);
+    const reply = this.#exchange(gateway, request, init, trickle);
     return { reply, cancel: () => attempt.abort(), length: body?.length ?? 0 };
   }
 
   async #exchange(
-    url: string,
+    gateway: string,
+    { path, isSuccess = isAnswer }: HttpRequest,
     init: RequestInit,
     trickle: Trickle,
-    parse: (text: string) => unknown,
   ): Promise<Success | Failure> {
-    const response = await this.fetch(url, init);
-    const { ok, headers } = response;
-    const owner = headers.get("roost-owner") ?? undefined;
+    const response = await this.fetch(gateway + path, init);
+    const { ok, status, headers } = response;
+    const body = tryJson(await readText(response, trickle));
     const time = headers.get("roost-time") ?? undefined;
-    if (ok) return { body: parse(await readText(response, trickle)), owner, time };
-    const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
-    const isStale = response.status === STALE_STAMP && isProblem(response);
-    const correction = isStale ? (readJson(await response.clone().text()) as Correction) : {};
-    return { error: await readError(response), retryAfterMs, time, correction: correction.time };
+    if (Number(time) > 0) this.#timed.add(gateway);
+    if (!ok && isProblem(body)) {
+      const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
+      const correction = status === STALE_STAMP ? body.time : undefined;
+      return { error: new RoostError({ ...body, status }), retryAfterMs, time, correction };
+    }
+    if (!ok || !isSuccess(body)) throw new NotFromNode(status);
+    if (time === undefined && this.#timed.has(gateway)) {
+      const refusal = await this.refusalAt(gateway, init);
+      if (refusal === undefined || refusal.has("roost-time")) throw new NotFromNode(status);
+      this.#timed.delete(gateway);
+    }
+    return { body, owner: headers.get("roost-owner") ?? undefined, time };
+  }
+
+  /** Asks for what only a node would say, and gives its headers if it comes. */
+  async refusalAt(gateway: string, { headers, signal }: RequestInit): Promise<Headers | undefined> {
+    const response = await this.fetch(gateway + NO_OBJECT, { headers, signal });
+    return isProblem(tryJson(await response.text())) ? response.headers : undefined;
   }
 }
 

@@ -1,6 +1,7 @@
 // The ids of a class, a page at a time.
 
 import { segment } from "./call.js";
+import { membersOf } from "./forms.js";
 import { optional, optionalText, textOf } from "./inputs.js";
 import type { Request } from "./request.js";
 
@@ -30,5 +31,10 @@ export function listing(className: string, { prefix, after, limit }: ListOptions
     value === undefined ? [] : [`${name}=${encodeURIComponent(value)}`],
   );
   const path = `/v1/objects/${segment(textOf("a class's name", className))}?${query.join("&")}`;
-  return { overHttp: () => ({ method: "GET", path }) };
+  return { overHttp: () => ({ method: "GET", path, isSuccess: isPage }) };
+}
+
+function isPage(body: unknown): boolean {
+  const { ids, next } = membersOf(body);
+  return Array.isArray(ids) && (next === null || typeof next === "string");
 }

@@ -3,7 +3,7 @@
 // Silence belongs to the gateway, not to a call: a slow object leaves its other answers prompt. What
 // is usual comes from the silences that ended, so a distant or overloaded gateway gets more time.
 
-import { isProblem } from "./answer.js";
+import { isProblem, tryJson } from "./forms.js";
 import type { Http } from "./http.js";
 import { Trickle } from "./trickle.js";
 
@@ -72,8 +72,10 @@ export class LivenessProbe {
     try {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
       const response = await this.#http.fetch(`${this.url}/healthz`, { signal });
-      await response.arrayBuffer();
-      if (!response.ok && !isProblem(response)) return "absent";
+      const text = await response.text();
+      const isNodes = response.ok ? text === "ok\n" : isProblem(tryJson(text));
+      // A proxy may keep this path for itself.
+      if (!isNodes && !(await this.#http.refusalAt(this.url, { signal }))) return "absent";
       this.#hear();
       return response.ok ? "healthy" : "unhealthy";
     } catch {

@@ -3,6 +3,7 @@
 import { type Answer, afterDoubt, foreign, RoostError } from "./answer.js";
 import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
 import { entriesFrom, type ListEntry, type ListPage } from "./follow.js";
+import { membersOf } from "./forms.js";
 import type { Gateways } from "./gateways.js";
 import { optional, optionalText, optionsOf } from "./inputs.js";
 import { readJson, writeJson } from "./json.js";
@@ -72,7 +73,8 @@ export interface Connection {
 
 /** It changes nothing and needs a good token, so it also serves to check one. */
 export async function mintId(gateways: Gateways, signal?: AbortSignal): Promise<string> {
-  const overHttp = () => ({ method: "POST", path: "/v1/ids" }) as const;
+  const isSuccess = (body: unknown) => /^[\da-f]{32}@/.test(String(membersOf(body).id));
+  const overHttp = () => ({ method: "POST", path: "/v1/ids", isSuccess }) as const;
   return (await gateways.send<{ id: string }>({ overHttp }, signal)).body.id;
 }
 

@@ -7,8 +7,8 @@ export interface HttpRequest {
   path: string;
   headers?: Record<string, string>;
   body?: string;
-  /** What a success holds is of no interest, so it may even be a proxy's own page. */
-  ignoresResult?: boolean;
+  /** Whether a success has the form that a node gives it. The default is that of a call's answer. */
+  isSuccess?: (body: unknown) => boolean;
 }
 
 /** Each form is made only if it is sent. Only a write uses the stamp. */

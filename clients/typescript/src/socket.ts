@@ -5,8 +5,9 @@
 // nothing after that.
 
 import { WebSocket } from "#websocket";
-import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
+import { type Answer, RoostError, unanswered } from "./answer.js";
 import { type Edits, LastResult } from "./difference.js";
+import { isAnswer, isProblem, isVersion, membersOf, type NodeProblem } from "./forms.js";
 import { readJson } from "./json.js";
 import { Moment } from "./moment.js";
 
@@ -20,7 +21,11 @@ export interface Listener {
   onContact(contact: Contact, at: Moment): void;
 }
 
-type Frame = { id: number } & (Answer | { edits: Edits[]; version: number } | { error: Problem });
+type Frame = { id: number } & (
+  | Answer
+  | { edits: Edits[]; version: number }
+  | { error: NodeProblem }
+);
 
 /** Watches are numbered from 1. */
 const PING_ID = 0;
@@ -118,7 +123,9 @@ export class Socket {
   #receive(text: string): void {
     this.#silentSeconds = 0;
     try {
-      const frame = readJson(text) as Frame;
+      const frame = readJson(text);
+      // An error with no id is about some watch that the node does not have.
+      if (!isFrame(frame)) throw new Error("a frame is not a node's answer to a request");
       if (frame.id === PING_ID) this.#onPong();
       const watch = this.#watches.get(frame.id);
       if (watch === undefined) return;
@@ -171,4 +178,11 @@ export class Socket {
     if (!this.#awaitsPong && this.#secondsSincePing >= PING_EVERY_SECONDS) this.#ping();
     if (this.#awaitsPong && this.#secondsSincePing >= LATE_SECONDS) this.#report("late");
   }
+}
+
+function isFrame(frame: unknown): frame is Frame {
+  const { id, ...rest } = membersOf(frame);
+  const isPong = id === PING_ID && Object.keys(rest).length === 0;
+  const isDifference = Array.isArray(rest.edits) && isVersion(rest.version);
+  return isVersion(id) && (isPong || isDifference || isAnswer(rest) || isProblem(rest.error));
 }

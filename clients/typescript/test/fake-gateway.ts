@@ -16,14 +16,20 @@ import "./steady-clock.js";
 export type Step = (response: ServerResponse) => void;
 
 export function answer(result: unknown, version: number): Step {
-  return (response) => response.end(JSON.stringify({ result, version }));
+  const body = JSON.stringify({ result, version });
+  return (response) => response.end(response.req.url === "/healthz" ? "ok\n" : body);
+}
+
+/** A problem with all the members that a node gives it. */
+export function problemOf(status: number, more: object = {}): object {
+  const retryable = status === 429 || status === 503;
+  return { status, code: `e${status}`, detail: "", retryable, outcome: "not_applied", ...more };
 }
 
 export function problem(status: number, outcome: string, more: object = {}): Step {
-  const retryable = status === 429 || status === 503;
   return (response) => {
     response.writeHead(status, { "content-type": "application/problem+json" });
-    response.end(JSON.stringify({ code: `e${status}`, detail: "", retryable, outcome, ...more }));
+    response.end(JSON.stringify(problemOf(status, { outcome, ...more })));
   };
 }
 

@@ -51,7 +51,7 @@ test("a key, id or name that would become another's text is refused unsent", asy
 });
 
 test("options and settings of the wrong kind are refused, not ignored", async (t) => {
-  const gateway = await fakeGateway(t, answer(null, 1));
+  const gateway = await fakeGateway(t, (it) => it.end(`{"id":"${"0".repeat(32)}@nyc1"}`));
   const [log, gateways] = [logAt(gateway), [gateway.url]];
   for (const options of ["order-1", t.signal, { signal: new AbortController() }].map(loose)) {
     await assert.rejects(log.call("append", {}, options), TypeError);

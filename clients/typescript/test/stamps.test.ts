@@ -76,3 +76,18 @@ test("a node that has no time does not set the client's", async (t) => {
   await log.read("length", {});
   assert.equal((await log.call("append", {})).version, 2);
 });
+
+test("no stamp is below a time that any answer has told", async (t) => {
+  const at =
+    (time: number): Step =>
+    (response) =>
+      answer(null, 1)(response.setHeader("roost-time", time));
+  const gateway = await fakeGateway(t, stale(TIME), at(TIME + 30_000), at(TIME + 29_500));
+  const log = logAt(gateway);
+  for (let write = 0; write < 3; write++) await log.call("append", {});
+  const stamps = gateway.requests.slice(2).map((it) => Number(it["roost-stamp"]));
+  assert.deepEqual(
+    stamps.map((it) => it >= TIME + 30_000),
+    [true, true],
+  );
+});

@@ -5,11 +5,19 @@ import { once } from "node:events";
 import type { TestContext } from "node:test";
 import type { WebSocket } from "ws";
 import { Roost } from "../src/index.js";
-import { answer, fakeGateway, logAt, problem, type Step, snapshotsApart } from "./fake-gateway.js";
+import {
+  answer,
+  fakeGateway,
+  logAt,
+  problem,
+  problemOf,
+  type Step,
+  snapshotsApart,
+} from "./fake-gateway.js";
 import { test } from "./steady-test.js";
 
 const LIMIT = { timeout: 20_000 };
-const STALLED = { status: 503, retryable: true };
+const STALLED = problemOf(503);
 
 /** Waits by turns of the event loop, so that it works under mocked timers. */
 async function until(t: TestContext, isDone: () => unknown): Promise<void> {
@@ -36,7 +44,10 @@ async function watchedGateway(t: TestContext, ...steps: Step[]) {
     t.after(() => socket.terminate());
     socket.on("message", (data) => {
       const { id, op, args, after } = JSON.parse(String(data));
-      const send = (members: object) => socket.send(JSON.stringify({ id, ...members }));
+      const send = (members: object) => {
+        const result = "version" in members ? null : undefined;
+        socket.send(JSON.stringify({ id, result, ...members }));
+      };
       if (op !== "cancel")
         (op === "watch" ? watches : pings).push({ socket, token, args, after, send });
     });
@@ -194,7 +205,7 @@ test(
     const gateway = await watchedGateway(t, answer(null, 1));
     const spare = await fakeGateway(t, answer(null, 1));
     follow(t, logAt(gateway, spare));
-    (await gateway.watch(0)).send({ error: { status: 401, retryable: false } });
+    (await gateway.watch(0)).send({ error: problemOf(401) });
     (await gateway.watch(1)).socket.close(1008);
     await gateway.watch(2);
     assert.equal(spare.requests.length, 0);
@@ -228,7 +239,7 @@ test("a watch is stalled while its path is silent or backed up", LIMIT, async (t
   const second = await gateway.ping(1);
   assert.equal(statuses.at(-1), "stalled");
   // An older node does not know the ping, and says so.
-  second.send({ error: { status: 400, retryable: false } });
+  second.send({ error: problemOf(400) });
   await until(t, () => statuses.length > 2);
   assert.deepEqual([statuses.at(-1), gateway.watches.length], ["current", 1]);
 });

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import type { WebSocket, WebSocketServer } from "ws";
 import { sleep } from "../src/backoff.js";
-import { answer, fakeGateway, logAt, problem, snapshotsApart } from "./fake-gateway.js";
+import { answer, fakeGateway, logAt, problem, problemOf, snapshotsApart } from "./fake-gateway.js";
 import { test } from "./steady-test.js";
 
 /** The next socket to open, once it has sent its first frame. */
@@ -188,7 +188,7 @@ test("a refusal that ends a watch counts as seen", async (t) => {
   const nextVersion = versionsOf(log);
   await nextVersion();
   const [refused, { socket, id }] = [nextVersion(), await nextWatch(gateway.sockets)];
-  socket.send(JSON.stringify({ id, error: { status: 409, retryable: false, version: 9 } }));
+  socket.send(JSON.stringify({ id, error: problemOf(409, { version: 9 }) }));
   await assert.rejects(refused, { status: 409 });
   await log.read("length", {}, { snapshot: true });
   assert.equal(gateway.requests.at(-1)?.["roost-min-version"], "9");
@@ -205,7 +205,7 @@ test("a watch leaves a gateway that says it is stalled", async (t) => {
   const nextVersion = watchAt([cutOff, healthy], t.signal);
   await nextVersion();
   const [resumed, { socket, id }] = [nextVersion(), await nextWatch(cutOff.sockets)];
-  socket.send(JSON.stringify({ id, error: { status: 503, retryable: true } }));
+  socket.send(JSON.stringify({ id, error: problemOf(503) }));
   assert.equal(await Promise.race([resumed, once(cutOff.sockets, "connection")]), 2);
 });
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use http::StatusCode;
 use serde::Deserialize;
 
 /// What a failed call did to its object.
@@ -36,25 +37,34 @@ fn whole_seconds<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Option<Dur
 
 impl Problem {
     /// The code of an error that is not in the cluster's format.
-    const FOREIGN: &str = "unexpected_response";
+    const FREE_FORM: &str = "unexpected_response";
     const REFUSED: u16 = 409;
     pub(crate) const STALE_STAMP: u16 = 412;
     pub(crate) const OVERLOADED: u16 = 429;
     pub(crate) const UNAVAILABLE: u16 = 503;
 
-    /// Reads an error response, which a proxy on the way may have written in its own format.
-    pub(crate) fn from_response(status: http::StatusCode, body: &[u8]) -> Self {
-        let problem = serde_json::from_slice(body).unwrap_or_else(|_| Self {
-            status: 0,
-            code: Self::FOREIGN.to_owned(),
-            detail: String::from_utf8_lossy(&body[..body.len().min(200)]).into_owned(),
+    /// `None` unless the response is an error in the cluster's format.
+    pub(crate) fn of_node(status: StatusCode, body: &[u8]) -> Option<Self> {
+        let problem = (!status.is_success()).then(|| serde_json::from_slice(body).ok())??;
+        Some(Self { status: status.as_u16(), ..problem })
+    }
+
+    /// For an error that a route's handler has written in its own format.
+    pub(crate) fn of_handler(status: StatusCode, body: &[u8]) -> Self {
+        Self {
+            status: status.as_u16(),
+            code: Self::FREE_FORM.to_owned(),
+            detail: excerpt(body),
             retryable: matches!(status.as_u16(), 429 | 502..=504),
             outcome: Outcome::Unknown,
             version: None,
             retry_after: None,
-        });
-        Self { status: status.as_u16(), ..problem }
+        }
     }
+}
+
+fn excerpt(body: &[u8]) -> String {
+    String::from_utf8_lossy(&body[..body.len().min(200)]).into_owned()
 }
 
 /// Why a call failed, after every retry that was safe.
@@ -63,7 +73,7 @@ pub enum Error {
     /// The cluster answered with an error, which may be a handler's refusal.
     #[error(transparent)]
     Problem(Box<Problem>),
-    /// No gateway answered. This is the last one that was tried.
+    /// No node answered, though a proxy may have. This is the last gateway that was tried.
     #[error("no answer from {gateway}: {cause}")]
     Unreachable { gateway: String, cause: String, outcome: Outcome },
     /// The call succeeded, but its result is not of the type that was asked for.
@@ -96,7 +106,7 @@ impl Error {
     /// The code with which the object's handler refused the call, such as `taken`.
     pub fn refusal(&self) -> Option<&str> {
         let refused = self.problem().filter(|problem| problem.status == Problem::REFUSED);
-        refused.map(|problem| problem.code.as_str()).filter(|&code| code != Problem::FOREIGN)
+        refused.map(|problem| problem.code.as_str()).filter(|&code| code != Problem::FREE_FORM)
     }
 
     /// Whether the same request may fare better later.
@@ -116,6 +126,14 @@ impl Error {
             Self::Problem(problem) => problem.outcome = Outcome::Unknown,
             Self::Unreachable { outcome, .. } => *outcome = Outcome::Unknown,
             Self::BadReply(_) | Self::Invalid(_) => {}
+        }
+        self
+    }
+
+    /// For a failure to connect, however that ended.
+    pub(crate) fn before_sending(mut self) -> Self {
+        if let Self::Unreachable { outcome, .. } = &mut self {
+            *outcome = Outcome::NotApplied;
         }
         self
     }
@@ -140,6 +158,12 @@ impl Error {
     pub(crate) fn lost(gateway: &str, cause: &str) -> Self {
         let (gateway, cause) = (gateway.to_owned(), cause.to_owned());
         Self::Unreachable { gateway, cause, outcome: Outcome::Unknown }
+    }
+
+    /// Something answered in a node's place, and may have passed the request on as well.
+    pub(crate) fn foreign(gateway: &str, status: StatusCode, body: &[u8]) -> Self {
+        let (status, text) = (status.as_u16(), excerpt(body));
+        Self::lost(gateway, &format!("something that is not a node answered {status}: {text:?}"))
     }
 
     /// What a gateway that cannot reach a watch's object would say to a call of it.

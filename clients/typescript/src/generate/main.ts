@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 // `roost-types URL > api.ts` writes the types of a running cluster's classes.
 
+import { membersOf, NotFromNode, tryJson } from "../forms.js";
 import { type Description, declarations } from "./declarations.js";
 
 const USAGE = `Usage: roost-types URL > api.ts
@@ -13,7 +14,10 @@ async function describe(gateway: string): Promise<Description> {
   const headers = token ? { authorization: `Bearer ${token}` } : undefined;
   const response = await fetch(`${gateway.replace(/\/$/, "")}/v1/openapi.json`, { headers });
   if (!response.ok) throw new Error(`it answered ${response.status} ${response.statusText}`);
-  return (await response.json()) as Description;
+  const body = tryJson(await response.text());
+  const { openapi, tags } = membersOf(body);
+  if (openapi === undefined || !Array.isArray(tags)) throw new NotFromNode(response.status);
+  return body as Description;
 }
 
 const [gateway, ...extra] = process.argv.slice(2);

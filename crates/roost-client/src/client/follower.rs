@@ -124,8 +124,8 @@ impl Follower {
     async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
         let (shared, url) = (&self.client.0, &gateway.endpoint.url);
         let proofs = feed.proofs();
+        let mut last_version = None;
         let answers = async {
-            let mut last_version = None;
             loop {
                 let answer = feed.next(&gateway.endpoint).await;
                 match version_of(&answer) {
@@ -134,9 +134,9 @@ impl Follower {
                         self.mailbox.on_fed(version, answer, repeats);
                     }
                     None => {
-                        return answer.err().unwrap_or_else(|| {
-                            Error::BadReply("an update has no version".to_owned())
-                        });
+                        return answer
+                            .err()
+                            .unwrap_or_else(|| Error::lost(url, "an update is not a node's"));
                     }
                 }
             }
@@ -146,19 +146,20 @@ impl Follower {
             // The feed has ended too, and says why.
             std::future::pending::<Infallible>().await
         };
-        tokio::select! {
+        let error = tokio::select! {
             biased;
             // First, so that no answer is called current before its lateness is known.
             never = judging => match never {},
-            error = answers => {
-                // The next connection would wait for a frozen gateway all over again.
-                if !self.mailbox.is_proved() {
-                    gateway.note(Some(&error));
-                }
-                error
+            error = answers => error,
+            () = shared.gateways.until_long_absent(gateway) => {
+                return Error::lost(url, "it has fallen silent");
             }
-            () = shared.gateways.until_long_absent(gateway) => Error::lost(url, "it has fallen silent"),
+        };
+        // The next connection would wait for a frozen gateway, or meet a proxy's stream, all over again.
+        if !self.mailbox.is_proved() || last_version.is_none() {
+            gateway.note(Some(&error));
         }
+        error
     }
 
     /// Passes over the gateway `stalled_at` once, since it would take seconds to say so again.
@@ -177,7 +178,7 @@ impl Follower {
             } else {
                 let (asked_at, response) =
                     http.send_among_watches(endpoint, http.request_for(endpoint, call)?).await?;
-                Feed::Events(Box::new(Events::of(response, asked_at, endpoint).await?))
+                Feed::Events(Box::new(Events::of(response, asked_at, http, endpoint).await?))
             };
             Ok((shared.gateways.all[*index].clone(), feed))
         };

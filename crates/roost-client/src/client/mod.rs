@@ -8,6 +8,7 @@ mod list;
 mod live;
 mod mailbox;
 mod object;
+mod requests;
 mod retry;
 mod session;
 mod status;
@@ -17,10 +18,8 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::Method;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use self::builder::Builder;
@@ -33,12 +32,13 @@ use self::retry::{Repeat, Retries};
 use self::session::Session;
 pub use self::status::{StatusReceiver, StatusRef, WatchStatus};
 pub use self::watch::Watch;
-use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
+use crate::call::{Call, Mode, ObjectKey, RawReply};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
 use crate::transport::http::Http;
+use crate::transport::provenance::Form;
 use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
-use crate::{Error, Protocol, json};
+use crate::{Error, Protocol};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
 #[derive(Clone)]
@@ -99,53 +99,11 @@ impl Client {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let head = http.head(Method::POST, endpoint, "/v1/ids");
-            http.exchange(endpoint, head.finish(None)?).await
+            http.exchange(endpoint, head.finish(None)?, Form::Api).await
         };
         // An id that nobody receives costs nothing.
         let reply = self.retrying(0, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await?;
         Ok(serde_json::from_slice::<Minted>(&reply.body).map_err(Error::bad_reply)?.id)
-    }
-
-    /// Makes any JSON request, such as an admin call. `()` stands for no body, either way.
-    pub async fn request<R: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        body: &impl Serialize,
-    ) -> Result<R, Error> {
-        let reply = self.request_bytes(method, path, body).await?;
-        json::read(if reply.is_empty() { b"null" } else { &reply })
-    }
-
-    /// Like [`Client::request`], for a response that is not JSON. One attempt may take all of the
-    /// client's patience. A `PUT` or `DELETE` is repeated under one idempotency key, and a `POST`
-    /// only if it was certainly not applied. An edge handler must pass that key on to its writes.
-    pub async fn request_bytes(
-        &self,
-        method: Method,
-        path: &str,
-        body: &impl Serialize,
-    ) -> Result<Bytes, Error> {
-        let repeat =
-            if method.is_idempotent() { Repeat::Idempotent } else { Repeat::OnlyIfNotApplied };
-        // Without a key, a repeat or a late copy could undo a write that came in between.
-        let key = (method.is_idempotent() && !method.is_safe()).then(|| self.0.keys.unique());
-        let (http, body) = (&self.0.http, encode(body)?);
-        let (method, key, body) = (&method, key.as_deref(), body.as_deref());
-        let attempt = |gateway| async move {
-            let Gateway { endpoint, .. }: &Gateway = gateway;
-            http.ask_time_before(endpoint, key.and(body)).await?;
-            let head = match key {
-                Some(key) => {
-                    http.write_head(method.clone(), endpoint, path.into(), key, None, None)
-                }
-                None => http.head(method.clone(), endpoint, path),
-            };
-            http.exchange(endpoint, head.finish(body)?).await
-        };
-        let retries =
-            Retries::new(&self.0, 0, repeat).uploading(body.map_or(0, |it| it.get().len()));
-        Ok(self.retrying_by(retries, self.0.patience, attempt).await?.body)
     }
 
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
@@ -180,7 +138,7 @@ impl Client {
             },
             _ => {}
         }
-        http.exchange(endpoint, http.request_for(endpoint, call)?).await
+        http.exchange(endpoint, http.request_for(endpoint, call)?, Form::Call).await
     }
 
     /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.

@@ -15,6 +15,7 @@ use crate::call::{
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
 use crate::transport::http::REQUEST_ID;
+use crate::transport::provenance::Form;
 use crate::{Attendance, Client, Entries, Error, Listener, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
@@ -173,8 +174,10 @@ impl<'a> Object<'a> {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let (key, sequence) = (&loan.key(), Some(loan.sequence));
-            let head = http.write_head(method.clone(), endpoint, path.clone(), key, sequence, None);
-            http.exchange(endpoint, head.with_changing(&REQUEST_ID, self.trace).finish(body)?).await
+            let head =
+                http.write_head(method.clone(), endpoint, path.clone(), Some(key), sequence, None);
+            let request = head.with_changing(&REQUEST_ID, self.trace).finish(body)?;
+            http.exchange(endpoint, request, Form::Call).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let retries = Retries::new(&self.client.0, lane, Repeat::Harmless);

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use http::{Method, Uri};
+use http::Uri;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -137,14 +137,10 @@ impl Gateway {
     pub fn probe(self: &Arc<Self>, http: &Arc<Http>) -> JoinHandle<Option<()>> {
         let (gateway, http) = (self.clone(), http.clone());
         tokio::spawn(async move {
-            let request =
-                http.head(Method::GET, &gateway.endpoint, "/healthz").finish(None).ok()?;
-            let response = timeout(PROBE_TIMEOUT, http.send_probe(&gateway.endpoint, request))
-                .await
-                .ok()?
-                .ok()?;
+            let is_healthy =
+                timeout(PROBE_TIMEOUT, http.is_healthy(&gateway.endpoint)).await.ok()??;
             gateway.note(None);
-            response.head.status.is_success().then(|| gateway.failed.store(false, Relaxed))
+            is_healthy.then(|| gateway.failed.store(false, Relaxed))
         })
     }
 

@@ -2,7 +2,8 @@
 //! stamp is old, so a copy that was held up on its way cannot apply after its key is forgotten.
 //!
 //! It is heard from a node, and runs on by the monotonic clock. If that goes wrong, a try is refused
-//! with the right time.
+//! with the right time. A stamp is never below a time that was heard, so a backup has the client's
+//! writes in their order, whichever gateways they took.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,6 +14,10 @@ use crate::moment::Moment;
 
 /// A wall clock that has gained this much suggests that the machine was suspended.
 const SUSPENSION: Duration = Duration::from_secs(30);
+/// A time that is further behind is a wrong node's, or has been long on its way.
+const MAX_BEHIND_MS: u64 = 1_000;
+/// If a time that is further ahead is right, the next stamp is refused with it.
+const MAX_AHEAD_MS: u64 = 45_000;
 
 #[derive(Default)]
 pub(crate) struct ClusterTime(Mutex<Option<Heard>>);
@@ -23,18 +28,19 @@ pub(crate) struct Correction {
     time: u64,
 }
 
+#[derive(Clone, Copy)]
 struct Heard {
     millis: u64,
     at: Moment,
+    /// Since the last correction.
+    highest: u64,
 }
 
 impl ClusterTime {
     pub fn now(&self) -> Option<u64> {
         let (mut heard, now) = (self.heard(), Moment::now());
         heard.take_if(|it| now.slept_since(it.at) > SUSPENSION);
-        heard
-            .as_ref()
-            .map(|it| it.millis.saturating_add((now.instant - it.at.instant).as_millis() as u64))
+        heard.as_ref().map(|it| it.time_at(now))
     }
 
     /// Zero asks for the time.
@@ -42,10 +48,16 @@ impl ClusterTime {
         self.now().unwrap_or(0)
     }
 
-    /// Takes the time of any answer, for want of a better. Zero is from a node that has none.
+    /// Zero is from a node that has none.
     pub fn hear(&self, millis: u64) {
-        if millis > 0 {
-            self.heard().get_or_insert_with(|| Heard::just_now(millis));
+        if millis == 0 {
+            return;
+        }
+        let (mut heard, new) = (self.heard(), Heard::just_now(millis));
+        let old = heard.get_or_insert(new);
+        let now = old.time_at(new.at);
+        if (now.saturating_sub(MAX_BEHIND_MS)..now.saturating_add(MAX_AHEAD_MS)).contains(&millis) {
+            *old = Heard { highest: old.highest.max(millis), ..new };
         }
     }
 
@@ -60,6 +72,11 @@ impl ClusterTime {
 
 impl Heard {
     fn just_now(millis: u64) -> Self {
-        Self { millis, at: Moment::now() }
+        Self { millis, at: Moment::now(), highest: millis }
+    }
+
+    fn time_at(&self, now: Moment) -> u64 {
+        let elapsed = now.instant - self.at.instant;
+        self.millis.saturating_add(elapsed.as_millis() as u64).max(self.highest)
     }
 }

@@ -7,8 +7,10 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 
 use super::differences::LastBody;
-use super::http::Endpoint;
+use super::head::Head;
+use super::http::{Endpoint, Http};
 use super::proof::{Heartbeats, PROVE_EVERY, Proofs};
+use super::provenance::Form;
 use super::response::Response;
 use crate::call::RawReply;
 use crate::moment::Moment;
@@ -32,14 +34,20 @@ struct Heartbeat {
 
 impl Events {
     pub async fn of(
-        mut response: Response,
+        response: Response,
         asked_at: Moment,
+        http: &Http,
         gateway: &Endpoint,
     ) -> Result<Self, Error> {
-        if !response.head.status.is_success() {
-            response.finish(gateway).await?;
-        } else if response.head.is_stalled {
+        let Head { status, time, is_stalled, .. } = response.head;
+        let foreign = |body: &[u8]| Error::foreign(&gateway.url, status, body);
+        if !status.is_success() {
+            let answer = response.finish(gateway).await?;
+            return Err(answer.problem().map_or_else(|| foreign(&answer.body), Error::from));
+        } else if is_stalled {
             return Err(Error::stalled());
+        } else if time.is_none() && !http.may_lack_time(gateway, Form::Call).await? {
+            return Err(foreign(b""));
         }
         let heartbeats = Heartbeats::new(asked_at);
         let mut events = Self {
@@ -49,11 +57,16 @@ impl Events {
             heartbeats,
             last: LastBody::default(),
         };
-        // A proxy may drop the header, and a stream that opens stalled must count as a failed attempt.
-        while STALLED.starts_with(&events.parser.unread) {
-            events.read_more(gateway).await?;
+        // A stream that is not a node's, or that opens stalled, must count as a failed attempt.
+        loop {
+            match opening_of(&events.parser.unread) {
+                Opening::Unfinished => events.read_more(gateway).await?,
+                Opening::Event => return Ok(events),
+                // A proxy may drop the header that says so.
+                Opening::Stalled => return Err(Error::stalled()),
+                Opening::Foreign => return Err(foreign(&events.parser.unread)),
+            }
         }
-        if events.parser.unread.starts_with(STALLED) { Err(Error::stalled()) } else { Ok(events) }
     }
 
     pub fn needs_renewal(&self) -> bool {
@@ -66,6 +79,7 @@ impl Events {
 
     pub async fn next(&mut self, endpoint: &Endpoint) -> Result<RawReply, Error> {
         let gateway = &endpoint.url;
+        let foreign = |_| Error::lost(gateway, "an event is not a node's");
         loop {
             let event = self.parser.next_event();
             if event.is_some() || self.parser.unread.is_empty() {
@@ -83,7 +97,7 @@ impl Events {
                 }
                 Some(Event { kind: Kind::Current, data }) => {
                     let Heartbeat { elapsed_ms } =
-                        serde_json::from_slice(&data).map_err(Error::bad_reply)?;
+                        serde_json::from_slice(&data).map_err(foreign)?;
                     let is_kept = self.heartbeats.on_heartbeat(Duration::from_millis(elapsed_ms));
                     if !is_kept {
                         return Err(Error::lost(gateway, "the stream stays late"));
@@ -93,7 +107,7 @@ impl Events {
                 Some(Event { kind: Kind::Stalled, .. }) => return Err(Error::stalled()),
                 Some(Event { kind: Kind::Problem, data }) => {
                     let problem = serde_json::from_slice::<Problem>(&data);
-                    return Err(problem.map_or_else(Error::bad_reply, Error::from));
+                    return Err(problem.map_or_else(foreign, Error::from));
                 }
                 None if self.parser.is_stalled => return Err(Error::stalled()),
                 None => self.read_more(endpoint).await?,
@@ -117,6 +131,32 @@ impl Events {
         self.heard = Instant::now();
         self.parser.unread.extend_from_slice(&chunk);
         Ok(())
+    }
+}
+
+enum Opening {
+    Unfinished,
+    Event,
+    Stalled,
+    Foreign,
+}
+
+/// By the first line that is not an idle comment.
+fn opening_of(stream: &[u8]) -> Opening {
+    let is_idle = |line: &[u8]| line.trim_ascii().is_empty() || line.starts_with(b":");
+    let mut lines = stream.split(|&byte| byte == b'\n');
+    let Some(line) = lines.find(|it| it.starts_with(STALLED) || !is_idle(it)) else {
+        return Opening::Unfinished;
+    };
+    let fields: [&[u8]; 3] = [b"id:", b"event:", b"data:"];
+    if line.starts_with(STALLED) {
+        Opening::Stalled
+    } else if fields.iter().any(|field| line.starts_with(field)) {
+        Opening::Event
+    } else if lines.next().is_none() && fields.iter().any(|field| field.starts_with(line)) {
+        Opening::Unfinished
+    } else {
+        Opening::Foreign
     }
 }
 

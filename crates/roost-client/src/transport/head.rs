@@ -11,6 +11,8 @@ pub(crate) struct Head {
     pub needs_renewal: bool,
     /// The cluster's time, unless a proxy has dropped it.
     pub time: Option<u64>,
+    /// It is an error that says that every node's routes tell the time too.
+    pub times_routes: bool,
     pub owner: Option<String>,
     pub retry_after_seconds: Option<u32>,
 }
@@ -28,6 +30,7 @@ impl Head {
             b"roost-watch" => self.is_stalled = value == b"stalled",
             b"roost-renewals" => self.needs_renewal = value == b"on",
             b"roost-time" => self.time = parse(value),
+            b"roost-timed" => self.times_routes = value == b"routes",
             b"roost-owner" => self.owner = parse(value),
             b"retry-after" => self.retry_after_seconds = parse(value),
             _ => {}

@@ -24,14 +24,15 @@ use super::head::Head;
 use super::http2::{Http2, NotTaken};
 use super::line::Line;
 use super::metered::Metered;
+use super::provenance::{Form, PassesTime};
 use super::request::{Draft, Request};
-use super::response::{Body, Response};
+use super::response::{Body, Response, Whole};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
 use super::{KEEP_ALIVE, Transport};
 use crate::call::{Call, ESCAPED, Mode, RawReply};
 use crate::moment::Moment;
-use crate::{Error, Outcome, Protocol};
+use crate::{Error, Outcome, Problem, Protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this many HTTP/1.1 calls wait their turn, so a stall cannot use up file descriptors.
@@ -51,7 +52,7 @@ static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 pub(crate) static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 static PATH: HeaderName = HeaderName::from_static("roost-path");
-static READ: HeaderName = HeaderName::from_static("roost-read");
+pub(crate) static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
 /// Which of a gateway's HTTP/2 connections a request takes.
@@ -69,6 +70,7 @@ pub(crate) struct Endpoint {
     pub url: String,
     parsed_url: Uri,
     pub trickle: Arc<Trickle>,
+    pub(super) passes_time: PassesTime,
     calls: Line<Http2>,
     watches: WatchLines,
     fallback: Fallback,
@@ -76,9 +78,9 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     pub fn new(url: String) -> Self {
-        let (trickle, calls, watches, fallback) = Default::default();
+        let (trickle, passes_time, calls, watches, fallback) = Default::default();
         let parsed_url = url.parse().expect("gateway URLs are checked when the client is built");
-        Self { url, parsed_url, trickle, calls, watches, fallback }
+        Self { url, parsed_url, trickle, passes_time, calls, watches, fallback }
     }
 
     /// A proxy may serve the gateway under a path of its own.
@@ -144,7 +146,7 @@ impl Http {
         }
     }
 
-    /// The head of one try of a write that applies once.
+    /// The head of one try of a write, which applies once if it has a key.
     ///
     /// The query repeats each header, since a proxy may drop those that it does not know.
     pub fn write_head(
@@ -152,7 +154,7 @@ impl Http {
         method: Method,
         gateway: &Endpoint,
         mut path: String,
-        key: &str,
+        key: Option<&str>,
         sequence: Option<u64>,
         birth_site: Option<&str>,
     ) -> Draft {
@@ -161,7 +163,7 @@ impl Http {
         let (stamp, sequence) =
             (stamp.format(self.time.stamp()), sequence.map(|it| number.format(it)));
         let fields = [
-            (&KEY, "roost-key=", Some(key)),
+            (&KEY, "roost-key=", key),
             (&SEQUENCE, "roost-sequence=", sequence),
             (&STAMP, "roost-stamp=", Some(stamp)),
             (&BIRTH_SITE, "roost-birth-site=", birth_site),
@@ -193,8 +195,8 @@ impl Http {
             return Ok(());
         }
         let head = self.head(Method::GET, gateway, "/v1/time").with(&STAMP, 0.into());
-        match Box::pin(self.exchange(gateway, head.finish(None)?)).await {
-            Err(error) if error.is_passing() => Err(error),
+        match Box::pin(self.round_trip(gateway, head.finish(None)?)).await?.problem() {
+            Some(problem) if problem.retryable => Err(problem.into()),
             // A proxy may not pass this path. The write itself is then refused with the time.
             _ => Ok(()),
         }
@@ -204,7 +206,7 @@ impl Http {
         let (method, path, body) = call.over_http();
         let head = match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                self.write_head(method, gateway, path, key, sequence, birth_site)
+                self.write_head(method, gateway, path, Some(key), sequence, birth_site)
             }
             Mode::Read => self.head(method, gateway, path),
             Mode::Snapshot { min_version } => {
@@ -224,30 +226,58 @@ impl Http {
         head.with_changing(&REQUEST_ID, call.trace).finish(body)
     }
 
-    /// Sends a request and reads its whole response.
-    pub async fn exchange(&self, gateway: &Endpoint, request: Request) -> Result<RawReply, Error> {
+    /// Sends a request and reads a node's whole response, which is an error unless it is a success.
+    pub async fn exchange(
+        &self,
+        gateway: &Endpoint,
+        request: Request,
+        form: Form,
+    ) -> Result<RawReply, Error> {
+        let answer = self.round_trip(gateway, request).await?;
+        if let Some(problem) = answer.problem() {
+            return Err(problem.into());
+        }
+        self.require_from_node(gateway, form, &answer).await?;
+        match answer.head.status {
+            status if status.is_success() => {
+                Ok(RawReply { body: answer.body, owner: answer.head.owner })
+            }
+            status => {
+                Err(answer.with_retry_after(Problem::of_handler(status, &answer.body)).into())
+            }
+        }
+    }
+
+    async fn round_trip(&self, gateway: &Endpoint, request: Request) -> Result<Whole, Error> {
         let connection = self.http2(Traffic::Calls, gateway).await?;
         let _turn = match connection {
             Some(_) => None,
             None => self.http1.connections.acquire().await.ok(),
         };
-        let mut response = self.send_on((Traffic::Calls, connection), gateway, request).await?;
-        response.head.time.inspect(|&time| self.time.hear(time));
-        let reply = response.finish(gateway).await;
-        response.correction.inspect(|&it| self.time.correct(it));
-        reply
+        let response = self.send_on((Traffic::Calls, connection), gateway, request).await?;
+        if let Some(time) = response.head.time {
+            gateway.passes_time.note();
+            self.time.hear(time);
+        }
+        let answer = response.finish(gateway).await?;
+        if answer.problem().is_some_and(|it| it.status == Problem::STALE_STAMP)
+            && let Ok(correction) = serde_json::from_slice(&answer.body)
+        {
+            self.time.correct(correction);
+        }
+        Ok(answer)
     }
 
-    /// Returns the response as soon as it begins. It tests the connection of the calls, unless it might
-    /// wait behind an upload there.
-    pub async fn send_probe(
+    /// It tests the connection of the calls, unless it might wait behind an upload there.
+    pub(super) async fn send_probe(
         &self,
         gateway: &Endpoint,
         request: Request,
-    ) -> Result<Response, Error> {
+    ) -> Result<Whole, Error> {
         let is_uploading = gateway.calls.usable().is_some_and(|it| it.may_be_uploading());
         let kind = if is_uploading { Traffic::Watches } else { Traffic::Calls };
-        self.send_on((kind, self.http2(kind, gateway).await?), gateway, request).await
+        let connection = (kind, self.http2(kind, gateway).await?);
+        self.send_on(connection, gateway, request).await?.finish(gateway).await
     }
 
     /// Returns a response that never ends as soon as it begins, and when the request left.

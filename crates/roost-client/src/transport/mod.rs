@@ -10,6 +10,7 @@ mod http2;
 mod line;
 mod metered;
 pub mod proof;
+pub mod provenance;
 mod request;
 mod response;
 pub mod socket;

@@ -7,18 +7,20 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
 
-use super::cluster_time::Correction;
 use super::head::Head;
 use super::http::Endpoint;
 use super::http2;
-use crate::call::RawReply;
 use crate::{Error, Outcome, Problem};
 
 pub(crate) struct Response {
     pub head: Head,
-    /// Once it is finished, if it refuses a stamp.
-    pub correction: Option<Correction>,
     body: Body,
+}
+
+/// A response that has been read to its end, from whomever.
+pub(crate) struct Whole {
+    pub head: Head,
+    pub body: Bytes,
 }
 
 pub(crate) enum Body {
@@ -28,7 +30,7 @@ pub(crate) enum Body {
 
 impl Response {
     pub fn new(head: Head, body: Body) -> Self {
-        Self { head, correction: None, body }
+        Self { head, body }
     }
 
     /// The next part of the body, or `None` at its end.
@@ -52,8 +54,7 @@ impl Response {
         }
     }
 
-    /// Reads the rest, which is an error unless the status is a success.
-    pub async fn finish(&mut self, gateway: &Endpoint) -> Result<RawReply, Error> {
+    pub async fn finish(mut self, gateway: &Endpoint) -> Result<Whole, Error> {
         let began = Instant::now();
         // Most bodies come in one part, which is then neither copied nor listed.
         let (mut first, mut rest) = (None, Vec::new());
@@ -67,13 +68,18 @@ impl Response {
             rest.insert(0, body);
             body = rest.concat().into();
         }
-        if self.head.status.is_success() {
-            return Ok(RawReply { body, owner: self.head.owner.take() });
-        }
-        if self.head.status == Problem::STALE_STAMP {
-            self.correction = serde_json::from_slice(&body).ok();
-        }
+        Ok(Whole { head: self.head, body })
+    }
+}
+
+impl Whole {
+    /// `None` unless it is an error in the cluster's format.
+    pub fn problem(&self) -> Option<Problem> {
+        Problem::of_node(self.head.status, &self.body).map(|it| self.with_retry_after(it))
+    }
+
+    pub fn with_retry_after(&self, problem: Problem) -> Problem {
         let retry_after = self.head.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
-        Err(Problem { retry_after, ..Problem::from_response(self.head.status, &body) }.into())
+        Problem { retry_after, ..problem }
     }
 }

@@ -33,6 +33,7 @@ use crate::call::{Call, Mode, RawReply};
 use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
 
+const PATH: &str = "/v1/socket";
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// What a node's `Retry-After` says. A frame has no headers.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -198,15 +199,25 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<(Stream, Option<u64
         Error::unreachable(gateway, error, Outcome::NotApplied)
     };
     let transport = Metered::new(http.connect_for_socket(gateway).await?, endpoint.trickle.clone());
-    let url = format!("{}/v1/socket?differences=on", gateway.replacen("http", "ws", 1));
+    let url = format!("{}{PATH}?differences=on", gateway.replacen("http", "ws", 1));
     let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
     let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
     match tokio_tungstenite::client_async_with_config(request, transport, config).await {
         Ok((socket, response)) => Ok((socket, Head::of(&response).time)),
         Err(tungstenite::Error::Http(response)) => {
-            let body = response.body().as_deref().unwrap_or_default();
-            Err(Problem::from_response(response.status(), body).into())
+            let (status, body) =
+                (response.status(), response.body().as_deref().unwrap_or_default());
+            let problem = match Problem::of_node(status, body) {
+                // The library gives only what came with the head, in whatever encoding.
+                None => http
+                    .problem_at(endpoint, PATH)
+                    .await
+                    .filter(|it| it.status == status && it.code != "not_a_websocket"),
+                whole => whole,
+            };
+            let foreign = || Error::foreign(gateway, status, body).before_sending();
+            Err(problem.map_or_else(foreign, Error::from))
         }
         Err(error) => Err(not_sent(&error)),
     }
@@ -320,9 +331,12 @@ fn every(period: Duration) -> Interval {
     ticks
 }
 
-/// Returns the frame's id.
+/// Returns the frame's id, or `None` if it is not a node's.
 fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<u64> {
-    let AnswerFrame { id, error, edits } = serde_json::from_slice(&body).ok()?;
+    let AnswerFrame { id, version, time: told, error, edits } =
+        serde_json::from_slice(&body).ok()?;
+    (id == PING_ID || version.is_some() || error.is_some()).then_some(())?;
+    told.inspect(|&it| time.hear(it));
     if error.as_ref().is_some_and(|problem| problem.status == Problem::STALE_STAMP)
         && let Ok(StaleFrame { error }) = serde_json::from_slice(&body)
     {
@@ -353,6 +367,8 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) 
 #[derive(Deserialize)]
 struct AnswerFrame {
     id: u64,
+    version: Option<u64>,
+    time: Option<u64>,
     error: Option<Problem>,
     edits: Option<IgnoredAny>,
 }

@@ -1,6 +1,7 @@
 //! The client against gateways that misbehave on purpose.
 
 mod calls;
+mod foreign_answers;
 mod fussy_proxies;
 mod live;
 mod outcomes;

@@ -7,13 +7,27 @@ use crate::scripted::{Gateway, problem};
 
 #[tokio::test]
 async fn a_route_that_refuses_a_repeat_does_not_settle_the_first_attempt() {
-    for method in [Method::PUT, Method::DELETE] {
-        let script = vec![problem(503, "unknown"), problem(409, "not_applied")];
-        let client = Gateway::start(script).await.client();
+    for method in [Method::PUT, Method::DELETE, Method::POST] {
+        let gateway =
+            Gateway::start(vec![problem(503, "unknown"), problem(409, "not_applied")]).await;
+        let client = gateway.client();
+        let error = client.request_once::<Value>("k", method, "/seats/7", &()).await.unwrap_err();
+        assert_eq!((error.refusal(), error.outcome()), (Some("taken"), Outcome::Unknown));
+        assert_eq!(gateway.headers("idempotency-key"), ["k", "k"]);
+    }
+}
+
+#[tokio::test]
+async fn a_routes_write_that_may_have_applied_is_not_repeated_without_the_callers_key() {
+    for method in [Method::PUT, Method::DELETE, Method::POST] {
+        let gateway =
+            Gateway::start(vec![problem(503, "unknown"), problem(409, "not_applied")]).await;
+        let client = gateway.client();
         for outcome in [Outcome::Unknown, Outcome::NotApplied] {
             let error = client.request::<Value>(method.clone(), "/seats/7", &()).await.unwrap_err();
-            assert_eq!((error.refusal(), error.outcome()), (Some("taken"), outcome));
+            assert_eq!(error.outcome(), outcome);
         }
+        assert_eq!(gateway.headers("idempotency-key"), ["", ""]);
     }
 }
 
@@ -33,11 +47,4 @@ async fn under_a_shared_key_only_the_objects_refusal_says_not_applied() {
         }
     }
     assert_eq!(order(Protocol::Http2, 409).await, Outcome::NotApplied);
-}
-
-#[tokio::test]
-async fn a_proxys_conflict_is_no_refusal() {
-    let client = Gateway::start(vec![(409, "<h1>Conflict</h1>".to_owned())]).await.client();
-    let error = client.object("cart", "c").call::<()>("add", &()).await.unwrap_err();
-    assert_eq!((error.refusal(), error.outcome()), (None, Outcome::Unknown));
 }

@@ -34,16 +34,29 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn start(script: Vec<(u16, String)>) -> Self {
+        Self::with_heads(script, |_| &[("roost-time", "0")]).await
+    }
+
+    /// `heads` gives the headers of each answer, by its number.
+    pub async fn with_heads(
+        script: Vec<(u16, String)>,
+        heads: fn(usize) -> &'static [(&'static str, &'static str)],
+    ) -> Self {
         let (listener, url) = listen().await;
         let requests = Arc::new(Mutex::new(Vec::new()));
         let (seen, (frozen, state)) = (requests.clone(), watch::channel(false));
         let service = hyper::service::service_fn(move |request: Request<_>| {
             let mut seen = seen.lock().unwrap();
             let (status, body) = script[seen.len().min(script.len() - 1)].clone();
+            let is_healthy = status == 200 && request.uri().path() == "/healthz";
+            let body = if is_healthy && body.contains("result") { "ok\n".into() } else { body };
+            let response = heads(seen.len())
+                .iter()
+                .fold(Response::builder(), |it, head| it.header(head.0, head.1));
             seen.push(request.into_parts().0);
             let rest = stream::pending().take(usize::from(status == ENDLESS));
             let body = stream::iter([Ok::<_, Infallible>(Frame::data(Bytes::from(body)))]);
-            let response = Response::builder()
+            let response = response
                 .status(status)
                 .header("retry-after", u16::from(status == 429))
                 .body(StreamBody::new(body.chain(rest)));

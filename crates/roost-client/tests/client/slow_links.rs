@@ -145,7 +145,8 @@ async fn a_huge_upload_outwaits_a_busy_gateway_and_leaves_one_that_stays_silent(
         let script = || Gateway::start(vec![success(1)]);
         let gateways = [script().await, script().await];
         let client = Client::builder(gateways.iter().map(|it| &it.url)).build().unwrap();
-        let put = async |body: String| client.request::<Value>(Method::PUT, "/p", &body).await;
+        let put =
+            async |body: String| client.request_once::<Value>("k", Method::PUT, "/p", &body).await;
         let puts = |gateway: &Gateway| {
             gateway.requests.lock().unwrap().iter().filter(|it| it.method == Method::PUT).count()
         };

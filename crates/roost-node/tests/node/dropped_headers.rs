@@ -61,9 +61,9 @@ async fn each_write_applies_once_though_no_header_reaches_the_node() {
     assert_eq!(counter.call_once::<u64>(key, "add", &one).await.unwrap().result, 3);
     assert_eq!(cluster.client(1).with("idempotency-key", key).add("c@a", 1).await, 3);
 
-    let seen: Value = client.request(Method::PUT, "/seen", &()).await.unwrap();
+    let seen: Value = client.request_once("k", Method::PUT, "/seen", &()).await.unwrap();
     assert_eq!(seen, json!([null, true, true]));
-    let seen: Value = client.request(Method::PUT, "/seen?a=%20&b", &()).await.unwrap();
+    let seen: Value = client.request_once("k", Method::PUT, "/seen?a=%20&b", &()).await.unwrap();
     assert_eq!(seen, json!(["a=%20&b", true, true]));
     let seen = cluster.client(0).send("PUT", "/seen?a=%20&roost-key=k&roost-b", "").await;
     assert_eq!(seen.json, json!(["a=%20&roost-b", true, false]));
