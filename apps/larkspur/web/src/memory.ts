@@ -7,6 +7,8 @@
 export interface Order {
   id: string;
   seats: number[];
+  /** When each seat's hold was to end, which tells it from a later hold of that seat. */
+  heldUntil?: number[];
 }
 
 export class Memory {

@@ -3,6 +3,9 @@
 // The browser remembers it from before it is sent until its end has been shown. An order from another
 // site may still take its seats first, so the hall has the last word on what has become of them.
 //
+// It is sent again only while the holds for which Buy was pressed still stand. A buyer who has put
+// those seats back has given it up, even if they hold them again now.
+//
 // A server may delete a checkout, which cancels nothing, and a `start` after that is a second order.
 // So a failure shows that nothing was charged only if `start` was called once.
 
@@ -11,7 +14,7 @@ import type { Reason, Stage } from "./api.js";
 import { seatNames } from "./hall.js";
 import type { Order } from "./memory.js";
 import { element, say, sleep, warnBy } from "./page.js";
-import type { View } from "./view.js";
+import type { Hold, View } from "./view.js";
 import { timed, type Visit } from "./visit.js";
 
 const REASONS: Record<Reason, string> = {
@@ -25,17 +28,18 @@ const REASONS: Record<Reason, string> = {
 const PAUSE_MS = 1_000;
 const SLOW_AFTER_MS = 3_000;
 
-export async function newOrder({ roost, buyer }: Visit, seats: number[]): Promise<Order> {
-  return { id: `${buyer}~${await roost.mintId()}`, seats };
+export async function newOrder({ roost, buyer }: Visit, holds: Hold[]): Promise<Order> {
+  const [seats, heldUntil] = [holds.map(({ seat }) => seat), holds.map(({ until }) => until)];
+  return { id: `${buyer}~${await roost.mintId()}`, seats, heldUntil };
 }
 
-/** Starts the order unless it has begun, and follows it. */
+/** Starts the order unless it has begun or been given up, and follows it. */
 export async function purchase(visit: Visit, view: View, order: Order): Promise<void> {
   let isRepeat = visit.memory.order !== null;
   visit.memory.order = order;
   say("notice", "");
   try {
-    while (!(await start(visit, order))) {
+    while ((!isRepeat || (await hasItsHolds(view, order))) && !(await start(visit, order))) {
       isRepeat = true;
       element("stale-order").hidden = false;
       await sleep(PAUSE_MS);
@@ -71,6 +75,14 @@ export async function follow(visit: Visit, view: View, order: Order, isRepeat = 
   }
 }
 
+async function hasItsHolds(view: View, { id, seats, heldUntil }: Order): Promise<boolean> {
+  await view.refresh();
+  if (view.payingOrder?.id === id) return true;
+  return seats.every((seat, nth) =>
+    view.holds.some((hold) => hold.seat === seat && hold.until === heldUntil?.[nth]),
+  );
+}
+
 /** Says whether the order is known to have started. This may be repeated. */
 async function start(visit: Visit, order: Order): Promise<boolean> {
   const { id, seats } = order;
@@ -95,7 +107,8 @@ function describeEnd(status: Stage | null, order: Order, view: View, isRepeat: b
   const isSold = order.seats.every((seat) => view.stateOf(seat) === "sold");
   if (isSold || status?.stage === "sold") return describe({ stage: "sold" }, order);
   const doubt = "If you were charged, your tickets will show here, or it will be paid back.";
-  if (status === null) return `The shop has cleared this order away. ${doubt}`;
+  if (status === null)
+    return `The shop has no record of your order for ${seatNames(order.seats)}. ${doubt}`;
   // A card is declined only while the order has the seats, so no earlier one has bought them.
   if (isRepeat && status.stage === "failed" && status.reason !== "declined") {
     return `${REASONS[status.reason]} ${doubt}`;

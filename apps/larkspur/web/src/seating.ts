@@ -1,6 +1,7 @@
 // The live seat map, the buyer's seats and the buy button.
 
 import { RoostError } from "roost-client";
+import { browsersBuyers, shortName } from "./buyer.js";
 import { drawHall, type Look, seatName, seatNames } from "./hall.js";
 import { create, dollars, element, say } from "./page.js";
 import { follow, newOrder, purchase } from "./purchase.js";
@@ -69,10 +70,22 @@ export class Seating {
       if (error.code === "not_held") return;
       if (error.code !== "taken") say("notice", `Sorry: ${error.detail}.`);
       // The buyer may have taken it themselves, in another tab.
-      else if (!this.#view.stateOf(seat)) say("notice", `${name} is taken.`);
+      else if (!this.#view.stateOf(seat)) say("notice", await this.#whoHas(seat));
     } finally {
       if (this.#pending.get(seat) === look) this.#pending.delete(seat);
     }
+  }
+
+  async #whoHas(seat: number): Promise<string> {
+    const { roost, sale } = this.#visit;
+    const asked = roost.object("seatmap", sale).read("seat", { seat });
+    const holder = await asked.then(
+      ({ result }) => result.buyer,
+      () => null,
+    );
+    return holder !== null && browsersBuyers().includes(holder)
+      ? `${seatName(seat)} belongs to ${shortName(holder)}, another buyer of this browser.`
+      : `${seatName(seat)} is taken.`;
   }
 
   /** Tells of an outage for as long as it lasts. Any other error is thrown again. */
@@ -86,7 +99,7 @@ export class Seating {
 
   async #buy(): Promise<void> {
     const { memory } = this.#visit;
-    const order = memory.order ?? (await newOrder(this.#visit, this.#view.seats("held")));
+    const order = memory.order ?? (await newOrder(this.#visit, this.#view.holds));
     // Another tab may have made its order while this one waited for an id.
     await purchase(this.#visit, this.#view, memory.order ?? order);
   }

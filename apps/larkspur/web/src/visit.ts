@@ -1,7 +1,7 @@
 // Who is visiting which sale, and through which site.
 
 import { type Answer, Roost, RoostError } from "roost-client";
-import type { Api, Terms } from "./api.js";
+import type { Api, Counts, Terms } from "./api.js";
 import { identify, introduce, newName, shortName } from "./buyer.js";
 import { SEAT_COUNT } from "./hall.js";
 import { Memory } from "./memory.js";
@@ -32,7 +32,7 @@ export async function beginVisit(): Promise<Visit> {
   const memory = new Memory(sale, buyer);
 
   const [{ nodes }, headers] = await untilOpen(() =>
-    fetchJson<{ nodes: Entrance[] }>("/v1/cluster"),
+    fetchJson<{ nodes: Entrance[] }>("/v1/cluster", (it) => Array.isArray(it?.nodes)),
   );
   // A node that has yet to find the time says zero.
   const aheadMs = (Number(headers.get("roost-time")) || Date.now()) - Date.now();
@@ -52,8 +52,15 @@ export async function beginVisit(): Promise<Visit> {
   const [[terms]] = await untilOpen((tries) => {
     const shop = `${gateways[tries % gateways.length]}/shop`;
     return Promise.all([
-      fetchJson<Terms>(`${shop}/terms`),
-      fetchJson(`${shop}/sales/${encodeURIComponent(sale)}`, { method: "POST", body }),
+      fetchJson<Terms>(`${shop}/terms`, (it) => it?.seat_price_cents !== undefined),
+      fetchJson<Counts>(
+        `${shop}/sales/${encodeURIComponent(sale)}`,
+        (it) => it?.free !== undefined,
+        {
+          method: "POST",
+          body,
+        },
+      ),
     ]);
   });
   return { roost, sale, buyer, memory, terms, now: () => Date.now() + aheadMs };
@@ -82,12 +89,16 @@ export async function timed<A extends Answer>(write: Promise<A>): Promise<A> {
   return answer;
 }
 
-async function fetchJson<Body>(url: string, init?: RequestInit): Promise<[Body, Headers]> {
+async function fetchJson<Body>(
+  url: string,
+  isNodes: (body: Partial<Body> | null) => boolean,
+  init?: RequestInit,
+): Promise<[Body, Headers]> {
   const lost = () => Promise.reject(new Outage());
   const signal = AbortSignal.timeout(FETCH_PATIENCE_MS);
   const response = await fetch(url, { ...init, signal }).catch(lost);
-  if (response.status >= 500 || response.status === 429) throw new Outage();
   const body = await response.json().catch(lost);
-  if (!response.ok) throw new Error(body.detail);
-  return [body, response.headers];
+  if (response.ok && isNodes(body)) return [body, response.headers];
+  // Anything else is passing, or is a proxy's own.
+  throw body?.retryable === false ? new Error(body.detail) : new Outage();
 }

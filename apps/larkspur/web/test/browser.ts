@@ -8,3 +8,9 @@ export const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
 });
 after(() => browser.close());
+
+/** A node's final error, with which a test can answer a page's request. */
+export const FORBIDDEN = {
+  status: 403,
+  json: { code: "forbidden", detail: "no", retryable: false, outcome: "unknown" },
+};

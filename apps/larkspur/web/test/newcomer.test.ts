@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { BrowserContext, Locator, Page } from "playwright-core";
-import { browser } from "./browser.js";
+import { browser, FORBIDDEN } from "./browser.js";
 import { cluster, through, urlOf } from "./cluster.js";
 
 const PHONE = { width: 390, height: 664 };
@@ -84,7 +84,7 @@ test("a page that opens during an outage enters the shop once that is over", asy
 
 test("a chat line that fails is kept, and is posted once however often it is tried", async (t) => {
   const page = await enter(await newBrowser(t), `${urlOf(0)}/?sale=unsent`);
-  await page.route("**/post*", (route) => route.fetch().then(() => route.fulfill({ status: 403 })));
+  await page.route("**/post*", (route) => route.fetch().then(() => route.fulfill(FORBIDDEN)));
   await page.getByLabel("Message").fill("anyone there?");
   await button(page, "Send").click();
   await page.locator("#unsent", { hasText: "anyone there?This may not have been sent" }).waitFor();
@@ -123,4 +123,27 @@ test("with its node dead, the page names the site that it uses, and offers no de
     button(page, "Add a buyer").click(),
   ]);
   await added.getByText("You’re in").waitFor();
+});
+
+test("an added buyer has their own seats at another node", async (t) => {
+  const own = await newBrowser(t);
+  const first = await enter(own, `${urlOf(0)}/?sale=added`);
+  const [added] = await Promise.all([
+    own.waitForEvent("page"),
+    button(first, "Add a buyer").click(),
+  ]);
+  await added.getByText("You’re in").waitFor();
+  await button(added, "A1, free").click();
+  await button(added, "A1, mine").waitFor();
+  const lookOf = (page: Page) => page.getByLabel(/^A1, (mine|held)/).getAttribute("aria-label");
+
+  const address = added.url().replace(urlOf(0), urlOf(1));
+  assert.equal(await lookOf(await enter(own, address)), "A1, mine");
+  assert.equal(await lookOf(await enter(await newBrowser(t), address)), "A1, held");
+  await added.goto(`${urlOf(2)}/?sale=added`);
+  assert.equal(await lookOf(added), "A1, mine");
+
+  const name = await added.locator("#buyer").textContent();
+  await button(first, "A1, held").click();
+  await first.getByText(`A1 belongs to ${name}, another buyer of this browser.`).waitFor();
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
-import { browser } from "./browser.js";
+import { browser, FORBIDDEN } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
 
 async function enter(sale: string, fragment = ""): Promise<Page> {
@@ -61,7 +61,7 @@ test("an order whose answer was lost is followed to its end, and the next is a n
 test("an order that an error has stopped is not offered as a purchase of other seats", async () => {
   const ann = await enter("stopped");
   ann.off("pageerror", assert.fail);
-  await ann.route("**/start*", (route) => route.fulfill({ status: 403 }));
+  await ann.route("**/start*", (route) => route.fulfill(FORBIDDEN));
   await buy(ann, "A1");
   await ann.getByText("Something went wrong").waitFor();
   await ann.unroute("**/start*");
@@ -157,5 +157,26 @@ test("a link with a damaged fragment still opens the shop", async () => {
   const ann = await enter("damaged", `#{"holds":[1],"order":7}`);
   await buy(ann, "A1");
   await button(ann, "A1, bought").waitFor();
+  await ann.close();
+});
+
+test("an order that never arrived is not sent again once its seats have been put back", async () => {
+  const ann = await enter("abandoned");
+  await ann.route("**/start*", () => {});
+  const sent = ann.waitForRequest("**/start*");
+  await buy(ann, "A1");
+  await sent;
+  const shop = ann.url();
+  await ann.goto(`${urlOf(1)}/?sale=abandoned&buyer=ann`);
+  await ann.unroute("**/start*");
+  await ann.getByText("You’re in").waitFor();
+  for (const look of ["mine", "free"]) await button(ann, `A1, ${look}`).click();
+  await button(ann, "A1, mine").waitFor();
+
+  await ann.goto(shop);
+  await ann.getByText(/no record of your order for A1|They’re yours/).waitFor();
+  assert.deepEqual(await soldIn("abandoned"), []);
+  await button(ann, "Buy 1 for $45.00").click();
+  await ann.getByText("They’re yours: A1.").waitFor();
   await ann.close();
 });
