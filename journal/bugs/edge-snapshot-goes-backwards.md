@@ -12,8 +12,7 @@ Found in this round by a model tester of the clients, and reported as `edge-snap
 
 **Test.** `a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen`.
 
-**What is left.** Two requests to a route with no such header are no session, and the second may be up to 2 s behind the first. The manual says so, and `known_bug_a_routes_snapshot_is_not_behind_an_earlier_request_with_no_version` shows it.
-No node can mend that. The second request may reach another node, and is then byte for byte that of a client who has seen nothing. Only asking the owner for every snapshot would do, which is an owner read.
+**What was left.** Two requests to a route with no such header are no session, and the second could be up to 2 s behind the first. Now a copy answers [only if the request asks](../route-terms.md#the-choice-of-stale-reads).
 A node could remember what it has shown to each address, but behind a proxy every reader of a busy object would then wait for its copy. A cookie would make each answer private to caches, and servers keep none.
 
 **Cost.** A snapshot after a write waits for its copy, and one with the header goes to the owner. Not timed.

@@ -1,6 +1,6 @@
 # A repeated PUT applies twice if its handler ignores the key
 
-**Still open.** One fix was tried, and undone.
+**Fixed** by [refusing such a write](../route-terms.md#the-key). One earlier fix was tried, and undone.
 
 **Found by** a model's reading of the Rust client, which repeats a `PUT` or a `DELETE` by itself.
 
@@ -29,4 +29,4 @@ decide whether a trusted write ran. A skipped write in a correct app is worse th
 
 Only the handler knows which of its writes are the same across copies, and `.key` is how it says so.
 
-**Test.** `known_bug_a_repeated_put_applies_once_though_its_handler_ignores_its_key`.
+**Test.** `route_terms` in `roost-sdk` and `roost-sandbox`.

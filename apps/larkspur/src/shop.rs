@@ -48,13 +48,13 @@ struct Opening {
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
     let create = SeatMap::CALL.create_guarded(opening.seats);
-    let pace = match edge.call(sale, create).await {
+    let pace = match edge.call(sale, create).each_time().await {
         Ok(()) => Queue::CALL.pace(opening.admitted_per_second),
         Err(problem) if problem.code == "exists" => {
             Queue::CALL.first_pace(opening.admitted_per_second)
         }
         Err(problem) => return Err(problem),
     };
-    edge.call(sale, pace).await?;
+    edge.call(sale, pace).each_time().await?;
     Ok(edge::json(&edge.call(sale, SeatMap::CALL.counts()).await?))
 }

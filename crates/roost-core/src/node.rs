@@ -7,6 +7,7 @@ use roost_objects::{OwnerOutputs, RunNews};
 use roost_raft::{Joining, ReadBarrier, Shards};
 use roost_storage::{Damage, Disk};
 use roost_types::background::Scheduler;
+use roost_types::bugs::Bug;
 use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
 use roost_types::request::{Delivery, Problem, Verdict};
@@ -135,6 +136,10 @@ impl Node {
     pub fn handle(&mut self, now: Now, input: Input) {
         let Self { cx, out, shards, runners, snapshots, router, .. } = self;
         cx.advance(now);
+        if let Input::Peer(_, message) = &input {
+            cx.stamp = cx.stamp.max(message.stamp().unwrap_or_default());
+            cx.has_heard_a_peer = true;
+        }
         match input {
             Input::Request(client, request) => {
                 if let Some(request) = snapshots.on_request(cx, client, request) {
@@ -145,13 +150,16 @@ impl Node {
             Input::Follow(object) => snapshots.follow(cx, shards, router, object),
             Input::Rest(object) => snapshots.let_rest(cx, object),
             Input::Unfollow(object) => snapshots.unfollow(cx, object),
-            Input::Peer(from, PeerMessage::Shard(message)) => {
+            Input::Peer(
+                from,
+                PeerMessage::Shard(message) | PeerMessage::StampedShard(_, message),
+            ) => {
                 if let Some(sent) = message.polled_at(cx.incarnation) {
                     router.on_round_trip(cx, from, sent);
                 }
                 shards.on_message(cx, from, message);
             }
-            Input::Peer(_, PeerMessage::Route(message)) => {
+            Input::Peer(_, PeerMessage::Route(message) | PeerMessage::StampedRoute(_, message)) => {
                 if let Some((from, message)) = router.on_datagram(cx, message) {
                     shards.on_message(cx, from, message);
                 }
@@ -303,7 +311,10 @@ impl Node {
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
         self.snapshots.publish_time(&self.cx);
         self.out.hand_over(outputs);
-        outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
+        let is_told = self.cx.map.wire_8_in_force() && !Bug::UnstampedPeers.is_planted();
+        let stamp = Some(self.cx.stamp).filter(|it| it.is_running() && is_told);
+        let outgoing = self.router.drain_outgoing();
+        outputs.extend(outgoing.map(|(to, message)| Output::Send(to, message.with_stamp(stamp))));
     }
 
     fn catch_up(&mut self, now: Now) {
@@ -344,6 +355,7 @@ impl Node {
         self.snapshots.on_report(|runner, mail| self.runners.has_read(runner, mail));
         self.cx.counters.add(&report.counters);
         self.cx.clock.on_news(report.clock);
+        self.cx.stamp = self.cx.stamp.max(report.outputs.stamp());
         self.shards.on_report(&mut self.cx, report.raft);
         collect(report.outputs, &mut self.out);
     }
@@ -430,6 +442,9 @@ impl Node {
             match (to, message) {
                 (Address::Shard(shard), Message::Delivery(delivery)) => {
                     if let Some(runner) = shards.runner_of(shard) {
+                        if delivery.request.operation.writes() && runners.has_room(runner) {
+                            runners.tell_stamp(runner, cx.stamp);
+                        }
                         let mail = (runner, runners.posted(runner));
                         snapshots.on_delivery(cx, shard, &delivery, mail);
                     }

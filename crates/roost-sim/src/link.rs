@@ -104,6 +104,6 @@ fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
 
 fn without_relayed(packet: &Bytes) -> Bytes {
     let mut messages: Vec<PeerMessage> = codec::decode(packet).expect("as encoded");
-    messages.retain(|it| !matches!(it, PeerMessage::Route(it) if it.path.relay().is_some()));
+    messages.retain(|it| it.datagram().is_none_or(|it| it.path.relay().is_none()));
     codec::encode(&messages)
 }

@@ -121,8 +121,5 @@ pub fn addressees(of_messages: impl Iterator<Item = NodeId>) -> SmallVec<[NodeId
 
 /// Leases cannot wait for long. Nor can a detour, since its far end is not told of the pause.
 fn is_pressing(message: &PeerMessage) -> bool {
-    match message {
-        PeerMessage::Shard(_) => true,
-        PeerMessage::Route(datagram) => datagram.path != Path::Direct,
-    }
+    message.datagram().is_none_or(|datagram| datagram.path != Path::Direct)
 }

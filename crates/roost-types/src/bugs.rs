@@ -60,6 +60,10 @@ pub enum Bug {
     UnheededEpoch,
     /// A shard acts on a message without rising to its stamp.
     UnheededStamp,
+    /// A gateway sends a write on without rising above its client's stamp.
+    UnheededClientStamp,
+    /// Nodes tell each other no stamps, apart from those in shards' messages.
+    UnstampedPeers,
     /// An export leaves out the messages that are in a channel.
     ForgottenMailInTransit,
     /// An effect's key is made from its object's version, as if a request had recorded it.

@@ -15,6 +15,7 @@ use crate::ids::{ClusterId, Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
 use crate::spreading::Spreading;
 use crate::time::{ClusterClock, CopyMark, Instant, Now};
+use crate::wire::objects::EntryStamp;
 use crate::{Counters, KnownDeploy};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
@@ -29,6 +30,10 @@ pub struct Context {
     pub map: Arc<ClusterMap>,
     pub classes: Arc<dyn Classes>,
     pub known_deploy: KnownDeploy,
+    /// On the node's own thread: at least that of every entry that it has heard of, by any way.
+    pub stamp: EntryStamp,
+    /// Until then it may not know that a backup runs.
+    pub has_heard_a_peer: bool,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub scheduler: Scheduler,
@@ -74,6 +79,8 @@ impl Context {
             map,
             classes,
             known_deploy: KnownDeploy::default(),
+            stamp: EntryStamp::default(),
+            has_heard_a_peer: false,
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
             scheduler: Scheduler::default(),

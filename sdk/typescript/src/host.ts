@@ -46,7 +46,7 @@ interface Host {
 
   sleep(milliseconds: number): Operation;
   fetch(head: unknown, body: Uint8Array): Operation;
-  call(method: number, id: string, args: unknown, options: unknown): Operation;
+  call(method: number, id: string, args: unknown, options: unknown, eachTime: unknown): Operation;
   cancel(operation: Operation): void;
   mintId(): string;
   secret(name: string): string;

@@ -25,8 +25,13 @@ export interface CallOptions {
   /** Calls with a server's rights, for a handler that has made its own checks. */
   trusted?: boolean;
   /** Applies the write once, however often the request's caller sends it under this key. */
-  key?: string;
-  /** Lets a nearby copy answer, at most two seconds stale. */
+  key?: string | null;
+  /**
+   * Applies the write in each copy of a request. In a request with an `Idempotency-Key`, a write that
+   * has neither this nor a key fails the request with 500 `unkeyed_write`.
+   */
+  eachTime?: boolean;
+  /** Lets a nearby copy answer, at most two seconds stale, if the request has `Roost-Read: snapshot`. */
   snapshot?: boolean;
 }
 

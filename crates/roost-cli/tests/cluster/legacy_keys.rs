@@ -107,6 +107,7 @@ impl Cores {
             birth_site: None,
             trace: None,
             sent: None,
+            client_stamp: None,
         };
         self.inputs.push((NodeId(0), Input::Request(ClientId(0), request)));
         loop {

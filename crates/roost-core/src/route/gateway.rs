@@ -20,6 +20,7 @@ use roost_types::request::{
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
 use roost_types::wire::{Address, Message};
 
+use super::client_order;
 use super::dispatcher::Dispatcher;
 use super::lanes::goes_by;
 use super::locations::Locations;
@@ -342,6 +343,11 @@ impl Gateway {
         id: u64,
         mut pending: Box<PendingRequest>,
     ) {
+        if pending.is_untried()
+            && let Some(wait) = client_order::rise_above(cx, &pending.request)
+        {
+            return self.requests.wait(cx, id, pending, Stage::BackingOff, wait);
+        }
         let object = &pending.request.object;
         let registrar = || cx.map.registrar(Slot::of(object));
         let location = locate(&mut self.locations, cx, shards, dispatcher, &pending);

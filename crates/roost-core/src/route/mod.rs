@@ -7,6 +7,7 @@
 //! - The `directory` tells it where an object is that it has never asked for.
 //! - `windows` hold its excess back from a shard that is behind, or whose node has too many `arrivals`.
 //! - `rechecks` find an object that is not in the lost shard where it was last seen.
+//! - `client_order` puts a write after all that its client has been told, in a backup.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
 //!   once.
@@ -16,6 +17,7 @@
 mod arrivals;
 mod backlog;
 mod balance;
+mod client_order;
 mod commit_gate;
 mod directory;
 mod dispatcher;

@@ -7,6 +7,7 @@ use roost_objects::NodeShared;
 use roost_raft::{RunnerId, Shards};
 use roost_types::Context;
 use roost_types::time::CopyMark;
+use roost_types::wire::objects::EntryStamp;
 
 use super::post::{OwnerMail, Parcel, Report};
 use super::{Runner, SharedRunner};
@@ -29,13 +30,22 @@ struct Port {
     posted: usize,
     read: usize,
     clock: CopyMark,
+    /// The node's, as last posted.
+    stamp: EntryStamp,
 }
 
 impl Ports {
     pub fn add(&mut self, cx: &mut Context, shards: &mut Shards) {
         let runner = Runner::new(shards.add_runner(), cx, Arc::clone(&self.shared));
         let (runner, clock) = (Arc::new(Mutex::new(runner)), CopyMark::default());
-        self.ports.push(Port { runner, mail: Vec::new(), posted: 0, read: 0, clock });
+        self.ports.push(Port {
+            runner,
+            mail: Vec::new(),
+            posted: 0,
+            read: 0,
+            clock,
+            stamp: EntryStamp::default(),
+        });
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RunnerId> + use<> {
@@ -66,6 +76,13 @@ impl Ports {
         let port = &mut self.ports[to.0];
         port.mail.push(mail);
         port.posted += 1;
+    }
+
+    /// Whatever is posted next makes an entry with a higher stamp.
+    pub fn tell_stamp(&mut self, to: RunnerId, stamp: EntryStamp) {
+        if std::mem::replace(&mut self.ports[to.0].stamp, stamp) < stamp {
+            self.post(to, OwnerMail::Stamp(stamp));
+        }
     }
 
     pub fn has_mail(&self, cx: &Context, shards: &Shards, id: RunnerId) -> bool {

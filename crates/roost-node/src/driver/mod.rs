@@ -276,7 +276,7 @@ impl Driver {
         }
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
-        self.node.clients.time.follow(&core.context().clock);
+        self.node.clients.time.follow(core.context());
         let watches = &self.node.exec.watch_mailbox;
         for output in self.outputs.drain(..) {
             trace::on_output(&output);

@@ -32,7 +32,7 @@ pub struct FrontState {
 impl Front {
     pub fn open(control: &Control) -> Self {
         let clients = Clients::new(control.folder());
-        clients.time.follow(&control.core.lock().context().clock);
+        clients.time.follow(control.core.lock().context());
         let (inbox, threads) = (Arc::clone(&control.inbox), Arc::clone(&control.client_threads));
         let mailbox = Arc::clone(&control.exec.watch_mailbox);
         Self::new(FrontState {

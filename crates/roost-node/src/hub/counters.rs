@@ -58,6 +58,7 @@ pub struct Metrics {
     pub messages_dropped: Counter,
     pub peers_refused: Counter,
     pub calls_refused: Counter,
+    pub unkeyed_route_writes: Counter,
     pub fsyncs: Counter,
     pub disk: UsageMeter,
     calls: PerThread<CallCounts>,

@@ -234,12 +234,9 @@ fn is_write(request: &Request) -> bool {
 }
 
 fn routed(message: &PeerMessage) -> impl Iterator<Item = &Message> {
-    let envelopes = match message {
-        PeerMessage::Route(datagram) => match &datagram.body {
-            DatagramBody::Packet(packet) => &packet.envelopes[..],
-            _ => &[],
-        },
-        PeerMessage::Shard(_) => &[],
+    let envelopes = match message.datagram().map(|it| &it.body) {
+        Some(DatagramBody::Packet(packet)) => &packet.envelopes[..],
+        _ => &[],
     };
     envelopes.iter().filter_map(|envelope| match &envelope.content {
         Content::Message(message) => Some(message),

@@ -33,7 +33,7 @@ pub fn add_to(app: App) -> App {
 #[tokio::test]
 async fn a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen() {
     let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
-    let client = cluster.client(2);
+    let client = cluster.client(2).with("roost-read", "snapshot");
     let pinned = client.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"a","pin":true}"#);
     assert_eq!(pinned.await.status, 200);
     for round in 0..40 {
@@ -46,8 +46,7 @@ async fn a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_routes_snapshot_is_not_behind_an_earlier_request_with_no_version() {
+async fn a_route_that_was_not_asked_for_a_snapshot_is_never_behind_an_earlier_request() {
     let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
     let pin = r#"{"site":"a","pin":true}"#;
     assert_eq!(cluster.client(0).send("PUT", "/v1/placement/counter/c@a", pin).await.status, 200);
@@ -55,7 +54,7 @@ async fn known_bug_a_routes_snapshot_is_not_behind_an_earlier_request_with_no_ve
         let written = cluster.client(0).send("POST", "/add-and-show/c@a", "").await.json;
         let shown = cluster.client(2).get("/show/c@a").await.json;
         if let Some((written, shown)) = written[0].as_u64().zip(shown.as_u64()) {
-            assert!(shown >= written, "KNOWN BUG: the second request went back");
+            assert!(shown >= written, "the second request went back");
         }
     }
 }

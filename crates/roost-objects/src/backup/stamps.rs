@@ -4,6 +4,8 @@
 //! The leaders on one thread share a hybrid logical clock. Each entry raises it, each message carries
 //! it, and it rises to any stamp that it hears or inherits. So an entry's stamp is above those of all
 //! its causes, and the entries up to any stamp are a state of the whole cluster.
+//!
+//! Causes pass through clients too. So each node has such a clock as well, which all that it sends bears.
 
 use std::sync::Arc;
 

@@ -36,7 +36,7 @@ impl OwnerOutputs {
         std::mem::replace(self, Self { messages, effects: Vec::new(), stamp: self.stamp })
     }
 
-    pub(crate) fn stamp(&self) -> EntryStamp {
+    pub fn stamp(&self) -> EntryStamp {
         self.stamp
     }
 

@@ -129,12 +129,15 @@ struct CallOptions {
     snapshot: Option<bool>,
 }
 
-pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<Value> {
+pub fn call(js: &mut Js, [method, id, args, options, each_time]: Arguments) -> Result<Value> {
     let scope = TaskScope::of(js)?;
     let method = listed(&scope.program.description.methods, method, "method")?;
     let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
     let call = scope.program.take_call(js, method, args)?;
     let options: CallOptions = scope.program.take(js, Type::ANY, options, "object")?.read_as()?;
+    // Not among the options, since release 0.4.0 refuses one that it does not know.
+    let each_time = scope.program.take(js, Type::ANY, each_time, "object")?;
+    let each_time: Option<bool> = each_time.read_as()?;
     let sent = to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len);
     scope.operations.borrow_mut().count_sent(sent)?;
 
@@ -143,6 +146,9 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
     let mut call = call.returning(&method.returns).trimmed_from(given);
     if options.trusted == Some(true) {
         call = call.trusted();
+    }
+    if each_time == Some(true) {
+        call = call.each_time();
     }
     if options.snapshot == Some(true) {
         call = call.snapshot();

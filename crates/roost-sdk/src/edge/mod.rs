@@ -1,13 +1,13 @@
 //! Edge handlers: stateless async code behind HTTP routes, run in the caller's site. They may
 //! wait, and they reach state only by calling objects.
 
+mod calls;
 mod earlier_sends;
 mod guard;
 mod lacking;
 mod problem;
 mod router;
 mod visitor_keys;
-mod writes;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
@@ -42,6 +42,11 @@ pub trait Objects: Send + Sync {
     /// Whether the call is of a method that can change its object.
     fn writes(&self, call: &ObjectCall) -> bool;
 
+    /// Told of a write that ignores its request's key. Says whether it may go all the same.
+    fn excuses_unkeyed(&self, _write: &ObjectCall) -> bool {
+        false
+    }
+
     /// A fresh id whose object is born in this site.
     fn mint_id(&self) -> String;
 
@@ -55,6 +60,8 @@ pub struct ObjectCall {
     pub call: runtime::Call,
     pub caller: Caller,
     pub idempotency_key: Option<String>,
+    /// Whether the handler means it to apply in each copy of a request.
+    pub each_time: bool,
     /// Whether a nearby copy may answer a read-only method.
     pub snapshot: bool,
 }
@@ -194,7 +201,9 @@ impl Edge {
             call,
             caller: self.caller.clone(),
             idempotency_key: None,
+            request_key: self.request.headers().get("idempotency-key").map(key_text),
             allowed_keys: AllowedKeys::of(self.caller(), self.request.headers()),
+            each_time: false,
             snapshot: false,
             declared: None,
             result: std::marker::PhantomData,
@@ -210,7 +219,9 @@ pub struct EdgeCall<R> {
     call: runtime::Call,
     caller: Option<Caller>,
     idempotency_key: Option<String>,
+    request_key: Option<String>,
     allowed_keys: AllowedKeys,
+    each_time: bool,
     snapshot: bool,
     declared: Option<&'static dyn Declared>,
     result: std::marker::PhantomData<fn() -> R>,
@@ -231,7 +242,19 @@ impl<R> EdgeCall<R> {
         Self { idempotency_key: Some(key.into()), ..self }
     }
 
-    /// Lets a nearby copy answer, at most two seconds stale.
+    /// As [`Self::key`] with the request's own `Idempotency-Key`, if it has one. That suits one write to
+    /// each object, whose arguments are the same in each copy of the request.
+    pub fn request_key(self) -> Self {
+        Self { idempotency_key: self.request_key.clone(), ..self }
+    }
+
+    /// Applies the write in each copy of a request. In a request with an `Idempotency-Key`, a write that
+    /// has neither this nor a key fails the request with 500 `unkeyed_write`.
+    pub fn each_time(self) -> Self {
+        Self { each_time: true, ..self }
+    }
+
+    /// Lets a nearby copy answer, at most two seconds stale, if the request has `Roost-Read: snapshot`.
     pub fn snapshot(self) -> Self {
         Self { snapshot: true, ..self }
     }
@@ -263,13 +286,14 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             caller,
             idempotency_key,
             allowed_keys,
+            each_time,
             snapshot,
             declared,
             ..
         } = self;
         Box::pin(async move {
             let caller = caller.ok_or_else(Problem::no_token)?;
-            let call = ObjectCall { to, call, caller, idempotency_key, snapshot };
+            let call = ObjectCall { to, call, caller, idempotency_key, each_time, snapshot };
             if let Some(key) = call.idempotency_key.as_deref().filter(|_| objects.writes(&call)) {
                 allowed_keys.check(key)?;
             }
@@ -293,6 +317,12 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             })
         })
     }
+}
+
+/// Keys that are not UTF-8 stay apart, as they would not if their bytes were replaced.
+fn key_text(key: &HeaderValue) -> String {
+    let bytes = key.as_bytes();
+    str::from_utf8(bytes).map_or_else(|_| bytes.escape_ascii().to_string(), str::to_owned)
 }
 
 /// Refuses a request whose body has a `Content-Encoding`, such as gzip.

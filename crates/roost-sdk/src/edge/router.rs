@@ -14,8 +14,8 @@ use percent_encoding::percent_decode_str;
 use schemars::JsonSchema;
 use serde_json::Value;
 
+use super::calls::RequestCalls;
 use super::guard::WriteGuard;
-use super::writes::CountedWrites;
 use super::{Edge, Objects, Problem, Response};
 use crate::class::{SchemaFn, schema_of};
 use crate::{Caller, Failure};
@@ -137,11 +137,11 @@ impl Router {
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
-        let writes = Arc::new(CountedWrites::new(objects, &request));
+        let calls = Arc::new(RequestCalls::new(objects, &request));
         if !self.has(request.method(), request.uri().path()) {
-            return Box::pin(ready(self.no_route(request.uri().path(), &writes)));
+            return Box::pin(ready(self.no_route(request.uri().path(), &calls)));
         }
-        let objects = writes.clone();
+        let objects = calls.clone();
         let (path_parameters, guard) = (Vec::new(), WriteGuard::new(request.body().clone()).into());
         let arrival = request.extensions_mut().remove().unwrap_or_default();
         let found = self.find(Edge { request, path_parameters, arrival, caller, objects, guard });
@@ -150,11 +150,8 @@ impl Router {
             handler(edge).await
         });
         Box::pin(handled.catch_unwind().map(move |ended| {
-            ended
-                .unwrap_or_else(|_| {
-                    Err(Problem::handler_failed("the handler failed; see the node's log"))
-                })
-                .unwrap_or_else(|problem| writes.qualify(problem).into_response())
+            let failed = || Problem::handler_failed("the handler failed; see the node's log");
+            calls.conclude(ended.unwrap_or_else(|_| Err(failed())))
         }))
     }
 
@@ -176,19 +173,17 @@ impl Router {
         at(method).or_else(|| at(&Method::GET).filter(|_| method == Method::HEAD))
     }
 
-    fn no_route(&self, path: &str, writes: &CountedWrites) -> Response {
+    fn no_route(&self, path: &str, calls: &RequestCalls) -> Response {
         let methods = self.paths.keys().chain([&Method::HEAD]);
         let allowed = methods.filter(|method| self.route(method, path).is_some());
         let allowed = Vec::from_iter(BTreeSet::from_iter(allowed.map(Method::as_str))).join(", ");
         if allowed.is_empty() {
-            return writes
-                .qualify(Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches"))
-                .into_response();
+            let missing = Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches");
+            return calls.conclude(Err(missing));
         }
         let detail = format!("this path takes {allowed}");
-        let mut response = writes
-            .qualify(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", detail))
-            .into_response();
+        let refusal = Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", detail);
+        let mut response = calls.conclude(Err(refusal));
         response.headers_mut().insert(ALLOW, allowed.parse().expect("methods are tokens"));
         response
     }

@@ -32,7 +32,8 @@ struct WorldObjects {
 }
 
 impl World {
-    /// Sends `request` to the app's edge handlers. Idempotency keys are not modelled.
+    /// Sends `request` to the app's edge handlers. A write that ignores the request's key fails as
+    /// in a cluster, but keys are not kept, so a repeat applies again.
     ///
     /// No effect can end meanwhile. So a call that is answered after one fails as it would in a cluster
     /// whose effect is slow: with 503 `unavailable` and the outcome `unknown`.

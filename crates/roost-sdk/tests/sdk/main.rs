@@ -26,6 +26,7 @@ mod removed_hooks;
 mod returning_members;
 mod rewrites;
 mod rollbacks;
+mod route_terms;
 mod shape_details;
 mod shapes;
 mod skipped_members;

@@ -95,8 +95,7 @@ fn a_write_that_waits_for_a_cut_applies_once_if_its_leader_fails_and_the_cut_is_
 
 // A continuous backup raises no barrier. The first write's owner is 100 ms ahead.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_continuous_backup_never_has_a_clients_second_write_without_its_first() {
+fn a_continuous_backup_never_has_a_clients_second_write_without_its_first() {
     let (mut sim, mut backup) = (Sim::new(Seed(7)), ContinuousBackup::default());
     let logs = ["nyc1", "nyc2"].map(|it| (sim.node(it), object_key("log", &format!("l@{it}"))));
     let append_to_each = |sim: &mut Sim| {
@@ -113,6 +112,6 @@ fn known_bug_a_continuous_backup_never_has_a_clients_second_write_without_its_fi
     for at in (from.0..to.0).step_by(50_000) {
         let cut = backup.export(&sim, Moment(at)).unwrap();
         let [first, second] = logs.each_ref().map(|(_, log)| cut.objects[log][0].version);
-        assert!(second <= first, "KNOWN BUG: the cut has only the second write");
+        assert!(second <= first, "the cut has only the second write");
     }
 }

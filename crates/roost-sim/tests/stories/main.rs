@@ -88,6 +88,7 @@ mod resting_copies;
 mod restored_shops;
 mod restores;
 mod roll_calls;
+mod routes;
 mod routing;
 mod seeds;
 mod shard_threads;

@@ -38,12 +38,24 @@ pub struct Request {
     /// For its gateway, which takes a write without it as just sent.
     #[serde(skip)]
     pub sent: Option<SendTime>,
+    /// For its gateway too. A backup has the write after all that its client had been told by then.
+    #[serde(skip)]
+    pub client_stamp: Option<Timestamp>,
 }
 
 impl Request {
     /// With nothing that is optional.
     pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
-        Self { object, operation, caller, key: None, birth_site: None, trace: None, sent: None }
+        Self {
+            object,
+            operation,
+            caller,
+            key: None,
+            birth_site: None,
+            trace: None,
+            sent: None,
+            client_stamp: None,
+        }
     }
 
     /// Asks for the parts that lie elsewhere in memory, which another thread has most likely written.

@@ -24,7 +24,7 @@ use roost_api::runtime::DeployNumber;
 use serde::{Deserialize, Serialize};
 
 pub use self::common::{Address, Pass, Priority};
-use self::objects::OwnerMessage;
+use self::objects::{EntryStamp, OwnerMessage};
 use self::packet::Datagram;
 use self::raft::{CommitNews, Condition, ShardMessage};
 use self::residents::DirectoryMessage;
@@ -39,14 +39,18 @@ pub enum PeerMessage {
     /// Between members of a shard, on their direct link. The router carries it round a slow one.
     Shard(ShardMessage),
     Route(Datagram),
+    /// These take the place of the two above while a continuous backup runs, with their sender's stamp.
+    /// From wire version 8 on.
+    StampedShard(EntryStamp, ShardMessage),
+    StampedRoute(EntryStamp, Datagram),
 }
 
 impl PeerMessage {
     /// What it carries from one member of a shard to another, directly or by a relay.
     pub fn between_members(&self) -> Option<&ShardMessage> {
         match self {
-            Self::Shard(message) => Some(message),
-            Self::Route(datagram) => match &datagram.body {
+            Self::Shard(message) | Self::StampedShard(_, message) => Some(message),
+            Self::Route(datagram) | Self::StampedRoute(_, datagram) => match &datagram.body {
                 packet::DatagramBody::Shard(message) => Some(message),
                 _ => None,
             },
@@ -55,8 +59,31 @@ impl PeerMessage {
 
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Shard(message) => message.priority(),
-            Self::Route(message) => message.priority(),
+            Self::Shard(message) | Self::StampedShard(_, message) => message.priority(),
+            Self::Route(message) | Self::StampedRoute(_, message) => message.priority(),
+        }
+    }
+
+    pub fn datagram(&self) -> Option<&Datagram> {
+        match self {
+            Self::Route(datagram) | Self::StampedRoute(_, datagram) => Some(datagram),
+            Self::Shard(_) | Self::StampedShard(..) => None,
+        }
+    }
+
+    pub fn stamp(&self) -> Option<EntryStamp> {
+        match *self {
+            Self::StampedShard(stamp, _) | Self::StampedRoute(stamp, _) => Some(stamp),
+            Self::Shard(_) | Self::Route(_) => None,
+        }
+    }
+
+    #[must_use]
+    pub fn with_stamp(self, stamp: Option<EntryStamp>) -> Self {
+        match (self, stamp) {
+            (Self::Shard(message), Some(stamp)) => Self::StampedShard(stamp, message),
+            (Self::Route(datagram), Some(stamp)) => Self::StampedRoute(stamp, datagram),
+            (message, _) => message,
         }
     }
 }
@@ -85,7 +112,7 @@ pub enum Message {
     /// [present](raft::TermPresence) for a message with a later stamp than this. From wire version 6 on.
     ProvisionalRead(Condition, Instant, Reply),
     /// As [`Self::Shard`], once a continuous backup has been started. From wire version 6 on.
-    Stamped(objects::EntryStamp, OwnerMessage),
+    Stamped(EntryStamp, OwnerMessage),
     /// Takes the place of `Snapshot` once its sender knows of a deploy, which needs wire version 6.
     SnapshotUnder(DeployNumber, SnapshotMessage),
     /// From wire version 6 on.

@@ -194,6 +194,18 @@ impl EntryStamp {
         self.micros > 0
     }
 
+    /// The last of its run within that millisecond.
+    #[must_use]
+    pub fn at_end_of(self, time: Timestamp) -> Self {
+        Self { micros: time.0.saturating_mul(1000).saturating_add(999), ..self }
+    }
+
+    /// The time that a gateway with this stamp tells its clients. A stamp that is further ahead than right
+    /// clocks can have made it must not mislead them.
+    pub fn told_at(self, now: Timestamp) -> Timestamp {
+        Timestamp(self.micros / 1000).clamp(now, now + 2 * crate::request::TIME_TOLERANCE)
+    }
+
     #[must_use]
     pub fn next(self, now: Timestamp) -> Self {
         Self { micros: self.micros.saturating_add(1).max(now.0.saturating_mul(1000)), ..self }

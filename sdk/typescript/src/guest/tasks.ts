@@ -54,8 +54,8 @@ export function routeRunner({ handler }: Route) {
       caller,
       site,
       clientAddress,
-      object: (target, id, options = {}) =>
-        stub(target, (called, args) => callObject(called, id, args, options)),
+      object: (target, id, { eachTime = false, ...options } = {}) =>
+        stub(target, (called, args) => callObject(called, id, args, options, eachTime)),
       mintId: () => host.mintId(),
     };
     return start(async () => {

@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use roost_core::time::{ClusterClock, Era, Instant, Now, Timestamp};
+use roost_core::Context;
+use roost_core::time::{Era, Instant, Now, Timestamp};
+use roost_core::wire::objects::EntryStamp;
 
 use crate::clock;
 
@@ -14,10 +16,13 @@ pub struct CoreTime {
     is_known: AtomicBool,
     /// Zero for never.
     paused_at: AtomicU64,
+    /// Of the node's [`EntryStamp`].
+    entry_micros: AtomicU64,
 }
 
 impl CoreTime {
-    pub fn follow(&self, clock: &ClusterClock) {
+    pub fn follow(&self, Context { clock, stamp, .. }: &Context) {
+        self.entry_micros.store(stamp.micros, Relaxed);
         let Now { instant, wall } = clock.now();
         self.offset_ms.store(clock.era().stamp(wall).0.wrapping_sub(millis(instant)), Relaxed);
         self.is_known.store(clock.can_tell_time(), Relaxed);
@@ -34,7 +39,21 @@ impl CoreTime {
         self.is_known.load(Relaxed).then(|| self.stamp_at(clock::instant()))
     }
 
-    /// As [`ClusterClock::paused_at`].
+    /// What an answer tells its client. It is no lower than the stamp of any entry that the answer shows.
+    pub fn told(&self) -> Option<Timestamp> {
+        let (era, now) = Era::split(self.stamp()?);
+        Some(era.stamp(self.entry_stamp().told_at(now)))
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.entry_stamp().is_running()
+    }
+
+    fn entry_stamp(&self) -> EntryStamp {
+        EntryStamp { micros: self.entry_micros.load(Relaxed), ..EntryStamp::default() }
+    }
+
+    /// As [`roost_core::time::ClusterClock::paused_at`].
     pub fn paused_at(&self) -> Option<Instant> {
         Some(Instant(self.paused_at.load(Relaxed))).filter(|at| at.0 > 0)
     }

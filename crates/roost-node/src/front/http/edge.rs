@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use roost_config::DEFAULT_TENANT;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::{self, Outcome, Request, SendTime};
+use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
@@ -76,8 +77,10 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         exchange.account().admit_write()?;
     }
     let body = if is_admitted { exchange.raw_body(MAX_BODY_BYTES).await? } else { Bytes::new() };
+    let stamp = if is_admitted { stamps::stamp_in(&exchange.head.headers)? } else { None };
     if is_admitted {
-        stamps::require_fresh(&node, identity.as_ref(), stamps::stamp_in(&exchange.head.headers)?)?;
+        stamps::require_fresh(&node, identity.as_ref(), stamp)?;
+        call::wants_snapshot(objects::text(&exchange.head.headers, &objects::READ)?)?;
     }
     let _busy = exchange.place.busy();
     let handlers = &node.clients.handlers;
@@ -85,7 +88,6 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let share = handlers.take(1).or_else(spare).ok_or_else(Problem::overloaded)?;
 
     let trace = call_log::trace_in(&exchange.head.headers);
-    let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
     note_arrival(&node, &exchange.place, &mut request);
@@ -111,7 +113,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         asker: asker.clone(),
         digest_of_asker,
         trace,
-        has_session,
+        stamp,
         seen: Arc::default(),
         account: exchange.account(),
         has_written: Arc::clone(&has_written),
@@ -197,8 +199,7 @@ struct TenantObjects {
     asker: Option<Caller>,
     digest_of_asker: Option<u64>,
     trace: Option<TraceId>,
-    /// The client has named a least version, and not of which object. Only owners are sure to have it.
-    has_session: bool,
+    stamp: Option<Timestamp>,
     /// The latest version that the handler has had of each object, behind which no snapshot may be.
     seen: Arc<Mutex<HashMap<ObjectKey, Version>>>,
     account: Account,
@@ -210,7 +211,7 @@ impl TenantObjects {
     fn request(&self, asked: ObjectCall) -> Result<Request, Problem> {
         let config = self.node.folder().config();
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
-        let ObjectCall { to, call, caller, idempotency_key, snapshot } = asked;
+        let ObjectCall { to, call, caller, idempotency_key, snapshot, .. } = asked;
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
         let read_only =
             call::admit(&self.node, &object, &call, &caller, idempotency_key.is_some())?;
@@ -219,12 +220,17 @@ impl TenantObjects {
             self.has_written.store(true, Relaxed);
         }
         let least = || self.seen.lock().get(&object).copied().unwrap_or_default();
-        let operation =
-            call::operation(call, read_only, (snapshot && !self.has_session).then(least));
+        let operation = call::operation(call, read_only, snapshot.then(least));
         let key = call::idempotency_key(idempotency_key, None)?;
         let trace = self.trace.map(Box::new);
         let sent = Some(SendTime::After(self.place.awake_at()));
-        let mut request = Request { key, trace, sent, ..Request::new(object, operation, caller) };
+        let mut request = Request {
+            key,
+            trace,
+            sent,
+            client_stamp: self.stamp,
+            ..Request::new(object, operation, caller)
+        };
         request.scope_key_to(self.asker.as_ref());
         Ok(request)
     }
@@ -267,6 +273,22 @@ impl Objects for TenantObjects {
         object.is_ok_and(|it| {
             matches!(call::is_read_only(&self.node, &it, &asked.call.method), Ok(false))
         })
+    }
+
+    /// An app that is written for release 0.4.0 goes on working until the upgrade is finished.
+    fn excuses_unkeyed(&self, ObjectCall { to, call, .. }: &ObjectCall) -> bool {
+        let count = self.node.hub.metrics.unkeyed_route_writes.add(1);
+        if count.is_power_of_two() {
+            let (tenant, class, method) = (&self.tenant, &*to.class, &*call.method);
+            tracing::warn!(
+                tenant,
+                class,
+                method,
+                count,
+                "a route's write ignores its request's key"
+            );
+        }
+        !self.node.map().wire_8_in_force()
     }
 
     fn mint_id(&self) -> String {

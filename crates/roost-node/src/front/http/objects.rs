@@ -157,7 +157,7 @@ fn arguments(body: Bytes) -> Result<Bytes, Problem> {
     Ok(body.slice_ref(parse::<&RawValue>(&body)?.get().as_bytes()))
 }
 
-fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {
+pub fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {
     let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
     text.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not UTF-8")))
 }
@@ -204,11 +204,12 @@ fn request_of(
     }
     let trace = call_log::trace_in(&head.headers).map(Box::new);
     let stamp = stamps::stamp_in(&head.headers);
+    let client_stamp = stamp.as_ref().ok().copied().flatten();
     let sent = match wrote {
         true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
         false => stamps::of_read(stamp.unwrap_or_default(), key.is_some()),
     };
-    Ok(Request { object, operation, caller, key, birth_site, trace, sent })
+    Ok(Request { object, operation, caller, key, birth_site, trace, sent, client_stamp })
 }
 
 fn send<'a>(

@@ -184,9 +184,7 @@ pub fn respond(
         if !is_probe {
             exchange.node.metrics.count_response(response.status().as_u16());
         }
-        if is_api {
-            stamps::tell_time(&exchange.node, &mut response);
-        }
+        stamps::tell_time(&exchange.node, &mut response);
         reply::forbid_caching_by_default(&mut response);
         if let Some(origin) = origin {
             cors::allow(origin, &mut response);

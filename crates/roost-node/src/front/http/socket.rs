@@ -361,6 +361,7 @@ impl Session {
             birth_site: None,
             trace: command.trace,
             sent,
+            client_stamp: command.stamp,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
         let (node, account, id) = (self.node.clone(), self.account.clone(), command.id);
@@ -411,6 +412,12 @@ fn answer_frame(node: &Front, id: u64, ended: Ended) -> Result<Bytes, Problem> {
         frame.extend_from_slice(b",\"owner\":");
         serde_json::to_writer(&mut frame, &node.folder().glance().map.site(owner).name)
             .expect("it is a string");
+    }
+    // Only a backup needs it, to keep the order of a client that goes on at another gateway.
+    if let Some(time) = node.clients.time.is_backed_up().then(|| node.clients.time.told()).flatten()
+    {
+        frame.extend_from_slice(b",\"time\":");
+        frame.extend_from_slice(itoa::Buffer::new().format(time.0).as_bytes());
     }
     frame.push(b'}');
     Ok(frame.into())

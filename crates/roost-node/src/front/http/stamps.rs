@@ -14,6 +14,7 @@ use crate::front::client::token::Identity;
 use crate::reply::{Problem, Response, response};
 
 static TIME: HeaderName = HeaderName::from_static("roost-time");
+static TIMED: HeaderName = HeaderName::from_static("roost-timed");
 pub static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 
 /// From a client or a node that has yet to learn the time.
@@ -23,13 +24,18 @@ pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
     Ok(number(headers, &STAMP)?.map(Timestamp))
 }
 
-/// Even a node that has no time sends the header, without which the clients of 0.2.0 stamp no frame.
+/// Even a node that has no time sends the header, by which clients know a node's answer.
 pub fn tell_time(node: &Front, response: &mut Response) {
-    let time = node.clients.time.stamp().unwrap_or(UNKNOWN);
+    let time = node.clients.time.told().unwrap_or(UNKNOWN);
     let mut value = HeaderValue::from_str(itoa::Buffer::new().format(time.0)).expect("digits");
     // This keeps it out of HTTP/2's table of headers, which would fill with times.
     value.set_sensitive(true);
     response.headers_mut().insert(&TIME, value);
+    // A client that gets a route's answer with no time asks for an error, to learn whether it may have
+    // been from a node of release 0.4.0.
+    if response.status().is_client_error() && node.map().wire_8_in_force() {
+        response.headers_mut().insert(&TIMED, HeaderValue::from_static("routes"));
+    }
 }
 
 /// Refuses a stamp as a write's would be, so that a client need not send a large body to learn the time.

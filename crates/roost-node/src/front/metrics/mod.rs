@@ -171,6 +171,8 @@ fn clients(page: &mut Page, node: &Front) {
     page.counter("roost_watch_runs_total", "Runs of watched methods on this node's copies.", runs);
     let help = "Calls that this node refused for its own overload.";
     page.counter("roost_calls_refused_total", help, metrics.calls_refused.get());
+    let help = "Writes of routes' handlers that ignored their request's idempotency key.";
+    page.counter("roost_unkeyed_route_writes_total", help, metrics.unkeyed_route_writes.get());
 
     let statuses = STATUSES.iter().map(u16::to_string).chain(["other".into()]);
     let responses = statuses.zip(metrics.responses());

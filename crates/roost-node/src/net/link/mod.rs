@@ -438,8 +438,8 @@ async fn learn(node: Net, peer: NodeId, news: Bytes) {
 
 /// Large calls and replies wait with bulk, so that they cannot crowd out log entries.
 fn queue_for(message: &PeerMessage, bytes: usize) -> Priority {
-    match message {
-        PeerMessage::Route(_) if bytes > LARGE_BYTES => Priority::Bulk,
+    match message.datagram() {
+        Some(_) if bytes > LARGE_BYTES => Priority::Bulk,
         _ => message.priority(),
     }
 }

@@ -3,4 +3,3 @@
 
 mod copies;
 mod narrower_types;
-mod routes;
