@@ -12,6 +12,7 @@ from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from multiprocessing import get_context
 from multiprocessing.connection import Connection
+from urllib.parse import parse_qsl, urlsplit
 
 from record import Json, Payment, Record
 
@@ -38,9 +39,10 @@ def run_server(reporter: Connection, seed: int) -> None:
     dice, lock = random.Random(seed), threading.Lock()
     verdicts: dict[str, bool] = {}
     refunded: set[str] = set()
+    labels: dict[str, str] = {}
     unreported: list[Payment] = []
 
-    def apply(path: str, key: str, body: Json) -> bool:
+    def apply(path: str, key: str, label: str, body: Json) -> bool:
         reference = body["reference"]
         with lock:
             if path == "/refunds":
@@ -49,13 +51,32 @@ def run_server(reporter: Connection, seed: int) -> None:
             else:
                 is_good = dice.random() < 0.85 and reference not in refunded
                 approved = verdicts.setdefault(key, is_good)
+                if approved:
+                    labels[reference] = label
             unreported.append(Payment(path, key, reference, approved, body.get("card")))
             return approved
 
+    def page(query: dict[str, str]) -> Json:
+        with lock:
+            later = sorted(reference for reference in labels if reference > query.get("after", ""))
+            charges = [
+                {"reference": it, "label": labels[it], "refunded": it in refunded}
+                for it in later[: int(query["limit"])]
+            ]
+        return {"charges": charges, "next": charges[-1]["reference"] if charges else None}
+
     class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = json.dumps(page(dict(parse_qsl(urlsplit(self.path).query)))).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
         def do_POST(self) -> None:
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            approved = apply(self.path, self.headers["Idempotency-Key"], body)
+            key, label = self.headers["Idempotency-Key"], self.headers.get("Charge-Label", "")
+            approved = apply(self.path, key, label, body)
             luck = dice.random()
             if luck < 0.05:
                 time.sleep(LONGER_THAN_THE_SHOP_WAITS_S)

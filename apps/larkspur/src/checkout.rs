@@ -13,7 +13,7 @@
 //!
 //! The card travels with the order only as far as the charge, and is never part of the state.
 
-mod doubts;
+mod earlier;
 mod stage;
 
 use std::time::Duration;
@@ -21,15 +21,13 @@ use std::time::Duration;
 use roost_sdk::limits::{RESTORE_GAP, is_valid_id};
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
-use self::doubts::ChargeSearch;
-pub use self::stage::{Doubt, Reason, Stage};
-use self::stage::{Phase, Step};
-use crate::audit::audit_order;
+use self::earlier::{ChargeSearch, Doubt};
+use self::stage::{Cause, Phase, Step};
+pub use self::stage::{Reason, Stage};
 use crate::cart::{Cart, Delivery};
 use crate::payments::{Charge, MarkedPage, Refund, Verdict};
 use crate::queue::{Place, Queue};
-use crate::seatmap::ledger::PaymentLedger;
-use crate::seatmap::{LockRefusal, Payment, PaymentHistory, SeatMap, Seats, fits_one_lock, label};
+use crate::seatmap::{LockRefusal, Payment, PaymentHistory, SeatMap, Seats, fits_one_lock};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -40,7 +38,9 @@ pub struct Checkout {
     stage: Cell<Option<Phase>>,
     /// What the turn that started the order said. An id may have been restored before that.
     restored_from: Cell<Option<u64>>,
-    /// Why the order is held, if it is. Its stored stage is then `Reserving`.
+    /// Its stored cause is then `NotHeld`.
+    found_hall_closed: Cell<bool>,
+    #[expect(dead_code, reason = "Roost 0.4 stored it")]
     doubt: Cell<Option<Doubt>>,
 }
 
@@ -65,11 +65,11 @@ struct Order {
     /// What the seat map has named it for the payment server. Until then, `reference` does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     payment: Option<String>,
-    /// What it has yet to refund, since a cluster from before a restore may have charged it.
+    /// Under Roost 0.4, the guessed references that it refunded before its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lost: Vec<String>,
-    /// The file that its id had been restored from when it started, or zero for none. Until the
-    /// upgrade to 0.3 is finished, it is noted only as the order begins to pay.
+    /// The file that its id had been restored from when it started, or zero for none. An order of
+    /// Roost 0.2 has it only once it pays.
     #[serde(default, skip_serializing_if = "Option::is_none", rename = "pays_since")]
     restored_from: Option<u64>,
     /// What an audit finds its charge by.
@@ -151,19 +151,14 @@ impl Checkout {
         if let Some(file) = turn.restored_from() {
             self.restored_from.set(&Some(file));
         }
-        if order.may_have_paid_before(turn) {
-            ChargeSearch::of(order).begin(turn);
-        } else {
-            let position = Queue::CALL.position(&order.buyer);
-            turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
-        }
+        order.ask_queue(turn);
         Ok(())
     }
 
     /// Null until the order is started. Watch it to follow the purchase.
     #[roost(owner)]
     pub fn status(&self) -> Option<Stage> {
-        self.stage.get().map(|phase| phase.shown(|| self.doubt.get()))
+        self.stage.get().map(|phase| phase.shown(|| self.found_hall_closed.get()))
     }
 
     /// Removes the card that release 0.1.0 kept with an order that has ended.
@@ -176,13 +171,142 @@ impl Checkout {
     }
 
     #[roost(internal)]
+    fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
+        let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
+            return self.give_up(turn, order, Cause::NotAdmitted);
+        };
+        if order.card.is_some() && self.is_restored(turn, &order, Phase::Reserving) {
+            // The buyer keeps the hold, and may order again.
+            return self.give_up(turn, order, Cause::NotHeld);
+        }
+        let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
+        if order.card.is_some() {
+            let lock =
+                SeatMap::CALL.lock_to_pay(turn.id(), reference, buyer, seats.clone(), *pay_within);
+            turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
+        } else {
+            let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
+            turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
+        }
+    }
+
+    #[roost(internal)]
+    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
+        match outcome {
+            Ok(()) => self.pay(turn, order, Phase::Reserving),
+            Err(_) => self.give_up(turn, order, Cause::NotHeld),
+        }
+    }
+
+    #[roost(internal)]
+    fn on_locked_to_pay(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Payment>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
+        match outcome {
+            Ok(Payment { reference, label, .. }) => {
+                // A hall that gives no label may be of release 0.2, and not know a restored lock.
+                let restored_from = order.restored_from.filter(|_| label.is_some());
+                let order = Order { payment: Some(reference), label, restored_from, ..order };
+                self.pay(turn, order, Phase::Reserving);
+            }
+            Err(failure) if failure.refusal() == Some(LockRefusal::HallClosed.code()) => {
+                turn.send(&order.sale, SeatMap::CALL.audit_if_closed());
+                if self.holds(&order) {
+                    self.found_hall_closed.set(&true);
+                }
+                self.give_up(turn, order, Cause::NotHeld);
+            }
+            Err(failure) if failure.refusal() == Some(LockRefusal::SearchFirst.code()) => {
+                let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
+                let (id, seats) = (turn.id(), seats.clone());
+                let lock =
+                    SeatMap::CALL.lock_after_search(id, reference, buyer, seats, *pay_within);
+                turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
+            }
+            Err(_) => self.give_up(turn, order, Cause::NotHeld),
+        }
+    }
+
+    #[roost(internal)]
+    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
+        if self.is_past(&order, Step::Paying) {
+            return;
+        }
+        let order = order.without_card();
+        match outcome {
+            Ok(Verdict::Approved) if self.is_restored(turn, &order, Phase::Paying) => {
+                order.unlock(turn);
+                self.refund(turn, &order, Cause::PaidTooLate);
+            }
+            Ok(Verdict::Approved) => order.sell(turn),
+            Ok(Verdict::Declined) => {
+                order.unlock(turn);
+                self.enter(&order, Phase::Failed { reason: Cause::Declined });
+            }
+            // An attempt that went unanswered may still have charged the card.
+            Err(_) => {
+                order.unlock(turn);
+                self.refund(turn, &order, Cause::PaymentUnanswered);
+            }
+        }
+    }
+
+    #[roost(internal)]
+    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        if self.is_past(&order, Step::Paying) {
+            return;
+        }
+        let order = order.without_card();
+        if outcome.is_err() {
+            // A lock from before a restore sells nothing, but it still keeps the seats.
+            order.unlock(turn);
+            return match order.had_card {
+                true => self.refund(turn, &order, Cause::PaidTooLate),
+                false => self.enter(&order, Phase::Failed { reason: Cause::NotHeld }),
+            };
+        }
+        self.enter(&order, Phase::Sold);
+        if let Order { cart: Some(cart), sale, seats, reference, .. } = order {
+            let order = Some(reference);
+            turn.send(&cart, Cart::CALL.purchased(Delivery { sale, seats, order }));
+        }
+    }
+
+    #[roost(internal)]
+    fn on_refunded(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Order,
+        reason: Cause,
+        outcome: Outcome<()>,
+    ) {
+        let mut order = order.without_card();
+        // The buyer is owed the money however long the payment server is down.
+        if !std::mem::take(&mut order.lost).is_empty() || outcome.is_err() {
+            self.refund(turn, &order, reason);
+        } else {
+            self.enter(&order, Phase::Refunded { reason });
+        }
+    }
+
+    // Only Roost 0.4 calls the next eleven, from its nodes or from its exports.
+
+    #[roost(internal)]
     fn on_history(
         &mut self,
         turn: &mut Turn<Self>,
         search: ChargeSearch,
         outcome: Outcome<PaymentHistory>,
     ) {
-        self.weigh_history(turn, search, outcome);
+        _ = outcome;
+        search.order.ask_queue(turn);
     }
 
     #[roost(internal)]
@@ -192,7 +316,8 @@ impl Checkout {
         search: ChargeSearch,
         outcome: Outcome<MarkedPage>,
     ) {
-        self.weigh_page(turn, search, outcome);
+        _ = outcome;
+        search.order.ask_queue(turn);
     }
 
     #[roost(internal)]
@@ -202,7 +327,8 @@ impl Checkout {
         search: ChargeSearch,
         outcome: Outcome<bool>,
     ) {
-        self.weigh_shops_word(turn, search, outcome);
+        _ = outcome;
+        search.order.ask_queue(turn);
     }
 
     #[roost(internal)]
@@ -213,10 +339,10 @@ impl Checkout {
         next: Option<String>,
         outcome: Outcome<Vec<String>>,
     ) {
-        self.weigh_strange_charges(turn, search, next, outcome);
+        _ = (next, outcome);
+        search.order.ask_queue(turn);
     }
 
-    /// Keeps the search of a held `checkout` for it, until its next try.
     #[roost(internal)]
     fn keep_search(
         &mut self,
@@ -236,12 +362,7 @@ impl Checkout {
 
     #[roost(internal)]
     fn search_again(&mut self, turn: &mut Turn<Self>, search: ChargeSearch) {
-        search.begin(turn);
-    }
-
-    #[roost(internal)]
-    fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
-        self.lock_seats(turn, order, outcome, false);
+        search.order.ask_queue(turn);
     }
 
     #[roost(internal)]
@@ -251,50 +372,15 @@ impl Checkout {
         order: Order,
         outcome: Outcome<Option<Place>>,
     ) {
-        self.lock_seats(turn, order, outcome, true);
+        self.on_place(turn, order, outcome);
     }
 
     #[roost(internal)]
-    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
-        if self.is_past(&order, Step::Reserving) {
-            return;
+    fn on_cleared(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        _ = outcome;
+        if !self.is_past(&order, Step::Paying) {
+            self.pay(turn, order, Phase::Paying);
         }
-        match outcome {
-            Ok(()) => self.pay(turn, order, Phase::Reserving),
-            Err(_) => self.give_up(turn, order, Reason::NotHeld),
-        }
-    }
-
-    #[roost(internal)]
-    fn on_locked_to_pay(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Payment>) {
-        if self.is_past(&order, Step::Reserving) {
-            return;
-        }
-        match outcome {
-            Ok(Payment { reference, lost, label }) => {
-                // A hall that gives no label may be of release 0.2, and not know a restored lock.
-                let restored_from = order.restored_from.filter(|_| label.is_some());
-                let order = Order { payment: Some(reference), lost, label, restored_from, ..order };
-                self.pay(turn, order, Phase::Reserving);
-            }
-            Err(failure) if failure.refusal() == Some(LockRefusal::SearchFirst.code()) => {
-                ChargeSearch::of(order).begin(turn);
-            }
-            Err(_) => self.give_up(turn, order, Reason::NotHeld),
-        }
-    }
-
-    #[roost(internal)]
-    fn on_cleared(&mut self, turn: &mut Turn<Self>, mut order: Order, outcome: Outcome<()>) {
-        if self.is_past(&order, Step::Paying) {
-            return;
-        }
-        if outcome.is_err() {
-            order.unlock(turn);
-            return self.refund(turn, &order.without_card(), Reason::PaymentUnanswered);
-        }
-        order.lost.pop();
-        self.pay(turn, order, Phase::Paying);
     }
 
     #[roost(internal)]
@@ -302,19 +388,13 @@ impl Checkout {
         &mut self,
         turn: &mut Turn<Self>,
         order: Order,
-        reason: Reason,
+        reason: Cause,
         outcome: Outcome<Vec<String>>,
     ) {
-        if self.is_past(&order, Step::Reserving) {
-            return;
+        _ = outcome;
+        if !self.is_past(&order, Step::Reserving) {
+            self.give_up(turn, order, reason);
         }
-        let lost = outcome.unwrap_or_default();
-        if lost.is_empty() {
-            return self.end_unpaid(turn, Order { lost, ..order }, reason);
-        }
-        // A hall that was put back has also forgotten sales of this cluster, whose tickets stand.
-        let then = Self::CALL.on_unrecorded_payments(order.clone(), reason);
-        turn.ask(&order.sale, PaymentLedger::CALL.unrecorded(lost), then);
     }
 
     #[roost(internal)]
@@ -322,158 +402,39 @@ impl Checkout {
         &mut self,
         turn: &mut Turn<Self>,
         order: Order,
-        reason: Reason,
+        reason: Cause,
         outcome: Outcome<Vec<String>>,
     ) {
-        if !self.is_past(&order, Step::Reserving) {
-            self.end_unpaid(turn, Order { lost: outcome.unwrap_or_default(), ..order }, reason);
-        }
+        self.on_lost_payments(turn, order, reason, outcome);
     }
 
-    #[roost(internal)]
-    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
-        if self.is_past(&order, Step::Paying) {
-            return;
-        }
-        let order = order.without_card();
-        match outcome {
-            Ok(Verdict::Approved) if self.is_restored(turn, &order, Phase::Paying) => {
-                order.unlock(turn);
-                self.refund(turn, &order, Reason::PaidTooLate);
-            }
-            Ok(Verdict::Approved) => order.sell(turn),
-            Ok(Verdict::Declined) => {
-                order.unlock(turn);
-                self.enter(&order, Phase::Failed { reason: Reason::Declined });
-            }
-            // An attempt that went unanswered may still have charged the card.
-            Err(_) => {
-                order.unlock(turn);
-                self.refund(turn, &order, Reason::PaymentUnanswered);
-            }
-        }
-    }
-
-    #[roost(internal)]
-    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
-        if self.is_past(&order, Step::Paying) {
-            return;
-        }
-        let order = order.without_card();
-        if outcome.is_err() {
-            // A lock from before a restore sells nothing, but it still keeps the seats.
-            order.unlock(turn);
-            return match order.had_card {
-                true => self.refund(turn, &order, Reason::PaidTooLate),
-                false => self.enter(&order, Phase::Failed { reason: Reason::NotHeld }),
-            };
-        }
-        self.enter(&order, Phase::Sold);
-        if let Order { cart: Some(cart), sale, seats, reference, .. } = order {
-            let order = Some(reference);
-            turn.send(&cart, Cart::CALL.purchased(Delivery { sale, seats, order }));
-        }
-    }
-
-    #[roost(internal)]
-    fn on_refunded(
-        &mut self,
-        turn: &mut Turn<Self>,
-        order: Order,
-        reason: Reason,
-        outcome: Outcome<()>,
-    ) {
-        let mut order = order.without_card();
-        // The buyer is owed the money however long the payment server is down.
-        if outcome.is_err() || order.lost.pop().is_some() {
-            self.refund(turn, &order, reason);
-        } else {
-            self.enter(&order, Phase::Refunded { reason });
-        }
-    }
-
-    fn lock_seats(
-        &mut self,
-        turn: &mut Turn<Self>,
-        order: Order,
-        place: Outcome<Option<Place>>,
-        has_searched: bool,
-    ) {
-        if self.is_past(&order, Step::Reserving) {
-            return;
-        }
-        if !has_searched && order.may_have_paid_before(turn) {
-            audit_order(
-                turn,
-                &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
-            );
-        }
-        let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = place else {
-            return self.give_up(turn, order, Reason::NotAdmitted);
-        };
-        if order.card.is_some() && self.is_restored(turn, &order, Phase::Reserving) {
-            // The buyer keeps the hold, and may order again.
-            return self.give_up(turn, order, Reason::NotHeld);
-        }
-        let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
-        if order.card.is_some() {
-            let (id, seats) = (turn.id(), seats.clone());
-            let lock = match has_searched {
-                true => SeatMap::CALL.lock_after_search(id, reference, buyer, seats, *pay_within),
-                false => SeatMap::CALL.lock_to_pay(id, reference, buyer, seats, *pay_within),
-            };
-            turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
-        } else {
-            let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
-            turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
-        }
-    }
-
-    /// Takes an order that has its lock to the charge, by way of a refund of each lost payment.
+    /// Takes an order that has its lock to the charge.
     fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order, stage: Phase) {
         let Some(card) = order.card.clone() else { return order.sell(turn) };
         if self.is_restored(turn, &order, stage) {
-            // The old cluster may have been of the last release, which named no payments.
-            order.lost.extend(order.payment.take());
             order.unlock(turn);
-            return self.refund(turn, &order.without_card(), Reason::NotHeld);
+            return self.refund(turn, &order.without_card(), Cause::NotHeld);
         }
         order.restored_from = Some(file_of(turn));
-        if let Some(reference) = order.lost.last().cloned() {
-            turn.run_then(Refund { reference }, Self::CALL.on_cleared(order.clone()));
-        } else {
-            let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
-            let (reference, label) = (order.charged_as().clone(), order.label.clone());
-            let charge = Charge { reference, card, amount_cents, label };
-            turn.run_then(charge, Self::CALL.on_charged(order.clone().without_card()));
-        }
+        let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
+        let (reference, label) = (order.charged_as().clone(), order.label.clone());
+        let charge = Charge { reference, card, amount_cents, label };
+        turn.run_then(charge, Self::CALL.on_charged(order.clone().without_card()));
         self.enter(&order, Phase::Paying);
     }
 
-    /// Ends an order that has got no lock. In a restored cluster, where every version is high, the
-    /// old one may have charged it all the same.
-    fn give_up(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
+    /// Ends an order that has got no lock. If it comes from a backup, the old cluster may have charged it.
+    fn give_up(&mut self, turn: &mut Turn<Self>, order: Order, reason: Cause) {
         let order = order.without_card();
-        if order.had_card && turn.version() >= RESTORE_GAP {
-            let lost = SeatMap::CALL.lost_payments(turn.id(), order.seats.clone());
-            turn.ask(&order.sale, lost, Self::CALL.on_lost_payments(order.clone(), reason));
-        } else {
-            self.end_unpaid(turn, order, reason);
-        }
-    }
-
-    fn end_unpaid(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
-        let is_restored = self.is_restored(turn, &order, Phase::Reserving);
-        if order.had_card && (is_restored || !order.lost.is_empty()) {
+        if order.had_card && self.is_restored(turn, &order, Phase::Reserving) {
             self.refund(turn, &order, reason);
         } else {
             self.enter(&order, Phase::Failed { reason });
         }
     }
 
-    /// Each lost payment in turn, and then its own.
-    fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
-        let refund = Refund { reference: order.lost.last().unwrap_or(order.charged_as()).clone() };
+    fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Cause) {
+        let refund = Refund { reference: order.charged_as().clone() };
         turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
         self.enter(order, Phase::Refunding { reason });
     }
@@ -523,9 +484,9 @@ impl Order {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
     }
 
-    /// Every version in a restored cluster is this high, and an earlier one may have had this order.
-    fn may_have_paid_before(&self, turn: &Turn<Checkout>) -> bool {
-        self.card.is_some() && turn.version() >= RESTORE_GAP
+    fn ask_queue(&self, turn: &mut Turn<Checkout>) {
+        let position = Queue::CALL.position(&self.buyer);
+        turn.ask(&self.sale, position, Checkout::CALL.on_place(self.clone()));
     }
 
     fn charged_as(&self) -> &String {

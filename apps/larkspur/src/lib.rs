@@ -28,7 +28,7 @@ pub fn app() -> App {
         .with_class::<audit::PaymentAudit>()
         .with_class::<register::Register>()
         .with_class::<log::Log>()
-        .with_unlisted_methods::<seatmap::SeatMap>(&["view", "resume_payments"])
+        .with_unlisted_methods::<seatmap::SeatMap>(&["view", "reopen"])
         .with_unlisted_methods::<audit::PaymentAudit>(&["unpaid"]);
     let takes_cards = payments.is_set();
     shop::with_routes(payments.with_effects(classes), takes_cards)

@@ -26,6 +26,8 @@ use rustls::{ClientConfig, RootCertStore};
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
+/// Why nothing is listed if that is not set.
+pub(crate) const NO_SERVER: &str = "LARKSPUR_PAYMENT_URL is not set";
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// One turn handles a page, and may refund all of it.
 const PAGE_CHARGES: usize = 1_000;
@@ -108,7 +110,7 @@ pub struct ListMarkedCharges(pub ListCharges);
 #[data]
 pub struct MarkedPage {
     pub page: ChargePage,
-    /// The references of those that the server marks with `refunded: true`. It need not mark any.
+    /// The references of those that the server marks with `refunded: true`.
     pub refunded: BTreeSet<String>,
 }
 
@@ -175,6 +177,9 @@ impl PaymentServer {
 
     /// A page may be long, so it has all the time that any effect has.
     async fn list(self: Arc<Self>, list: ListCharges) -> Result<MarkedPage, EffectError> {
+        if !self.is_set() {
+            return Ok(ChargePage::Unsupported(NO_SERVER.into()).into());
+        }
         let query = form_urlencoded::Serializer::new(String::new())
             .append_pair("label_prefix", &list.label_prefix)
             .append_pair("since_ms", &list.since_ms.to_string())
@@ -208,7 +213,7 @@ impl PaymentServer {
     }
 
     fn url(&self, path: &str) -> Result<String, EffectError> {
-        let base = self.url.as_ref().ok_or_else(|| format!("{URL_SETTING} is not set"))?;
+        let base = self.url.as_ref().ok_or(NO_SERVER)?;
         Ok(format!("{base}/{path}"))
     }
 

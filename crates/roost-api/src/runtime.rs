@@ -206,6 +206,11 @@ pub trait Rows: Send + Sync {
         false
     }
 
+    /// See `Turn::is_put_back`.
+    fn is_put_back(&self) -> bool {
+        false
+    }
+
     /// See `Turn::restored_from`.
     fn restored_from(&self) -> Option<u64> {
         None

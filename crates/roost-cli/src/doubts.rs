@@ -29,6 +29,10 @@ pub enum Doubt {
     TornCut,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
+    /// A restored app has effects and no `after_restore`
+    Repeats,
+    /// A restored tenant lacks some of its file
+    UnfinishedImport,
 }
 
 impl Display for Doubt {

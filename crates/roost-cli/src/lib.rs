@@ -129,6 +129,8 @@ enum Command {
     Export(backup::export::Args),
     /// Restore an export into a fresh cluster, or one object's data into a live one
     Import(backup::import::Args),
+    /// Say that the old cluster has stopped for good, reconcile a restored tenant, and open it
+    Resume(backup::resume::Args),
     /// Start, watch or stop the continuous backup
     Backup(Targeted<backup::continuous::control::Action>),
     /// List an object's past versions, from the continuous backup
@@ -218,6 +220,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Unblock(args) => block_on(block::unblock(args)),
         Command::Export(args) => block_on(backup::export::run(args, doubts)),
         Command::Import(args) => block_on(backup::import::run(args)),
+        Command::Resume(args) => block_on(backup::resume::run(args, doubts)),
         Command::Backup(args) => block_on(backup::continuous::control::run(args, doubts)),
         Command::Get(args) => block_on(backup::continuous::get::run(args, doubts)),
         Command::History(args) => block_on(backup::continuous::history::run(args, doubts)),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState, Waiver};
+use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState, Restored, Waiver};
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
 use roost_core::time::Timestamp;
@@ -283,6 +283,7 @@ impl ClusterConfig {
     pub fn as_seen_by(&self, tenant: &str) -> Self {
         let mut seen =
             Self::found(self.id.clone(), self.mode, (*self.map).clone(), self.addresses.clone());
+        Arc::make_mut(&mut seen.map).hide_restores_of_all_but(tenant);
         seen.shapes = self.shapes.clone();
         seen.tenants =
             self.tenants.get(tenant).map(|it| (tenant.into(), it.clone())).into_iter().collect();
@@ -383,6 +384,16 @@ impl ClusterConfig {
                 && news.waivers.iter().all(|waiver| self.has_waiver(waiver))
                 && self.has_landmarks(&news.landmarks)
         })
+    }
+
+    /// How many changes a configuration has once it knows of each tenant that the news shuts.
+    pub fn changes_to_last_shutting(news: &[u8]) -> Option<usize> {
+        let News { after, changes, .. } = serde_json::from_slice(news).ok()?;
+        let shuts = |change: &ConfigChange| {
+            use MapChange::Restore;
+            matches!(change, ConfigChange::Map(Restore { stage: Some(Restored::Shut { .. }), .. }))
+        };
+        changes.iter().rposition(shuts).map(|position| after.saturating_add(position + 1))
     }
 
     fn has_waiver(&self, waiver: &Waiver) -> bool {

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_core::cluster::MapChange;
+use anyhow::{Result, ensure};
+use roost_core::cluster::{MapChange, Restored};
 use roost_core::owner::backup::FileId;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,49 @@ impl ClusterConfig {
     /// The other files that overlap this one, and whose import is running, was stopped, or brought
     /// only some of their objects.
     pub fn unfinished_imports_beside(&self, file: &ImportedFile) -> Vec<ImportedFile> {
+        self.unfinished_imports()
+            .filter(|it| it.id != file.id && it.overlaps(file))
+            .cloned()
+            .collect()
+    }
+
+    pub fn unfinished_imports_into(&self, tenant: &str) -> Vec<ImportedFile> {
+        self.unfinished_imports().filter(|it| it.tenants.contains(tenant)).cloned().collect()
+    }
+
+    /// Without those that have been removed.
+    pub fn restored_tenants(&self) -> impl Iterator<Item = (&str, Restored)> {
+        self.map.restored_tenants().filter(|(name, _)| self.tenants.contains_key(*name))
+    }
+
+    /// A tenant is shut from before the first object of a whole file until after the last.
+    pub(super) fn check_restore(&self, change: &ConfigChange) -> Result<()> {
+        match change {
+            ConfigChange::BeginImport(file) if file.only_class.is_none() => {
+                let is_shut =
+                    |it: &String| matches!(self.map.restored(it), Some(Restored::Shut { .. }));
+                ensure!(
+                    file.tenants.iter().all(is_shut),
+                    "the file's tenants are not shut: run this release's `roost import` again"
+                );
+            }
+            ConfigChange::Map(MapChange::Restore { tenant, stage }) => {
+                ensure!(
+                    self.map.wire_8_in_force(),
+                    "a restore must wait for `roost finish-upgrade`"
+                );
+                ensure!(
+                    matches!(stage, Some(Restored::Shut { .. }))
+                        || self.unfinished_imports_into(tenant).is_empty(),
+                    "an import into `{tenant}` has not ended"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn unfinished_imports(&self) -> impl Iterator<Item = &ImportedFile> {
         let mut unfinished = BTreeMap::new();
         for change in self.changes_after(0) {
             match change {
@@ -60,11 +104,7 @@ impl ClusterConfig {
         }
         // A second run of a file may begin just as the first ends.
         unfinished.retain(|_, it| !self.has_imported_all_of(it.id));
-        unfinished
-            .into_values()
-            .filter(|it| it.id != file.id && it.overlaps(file))
-            .cloned()
-            .collect()
+        unfinished.into_values()
     }
 
     /// Whether the file found the cluster fresh, and its import has yet to end.

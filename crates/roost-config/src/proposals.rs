@@ -11,6 +11,7 @@ use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey};
 impl ClusterConfig {
     /// The configuration as a new change would leave it. Fails if the cluster must not record it.
     pub fn with_proposal(&self, change: &ConfigChange) -> Result<Self> {
+        self.check_restore(change)?;
         let mut next = self.clone();
         next.apply(change.clone())?;
         match change {

@@ -82,6 +82,13 @@ impl Owner<'_> {
             self.serve_order(object, *serving);
             return None;
         };
+        // Its gateway has yet to hear of the import, or it would have said what to do.
+        if matches!(request.caller, Caller::Server(_) | Caller::User(_))
+            && self.txn.cx.map.refuses_clients(object.key.tenant())
+        {
+            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+            return None;
+        }
         if !object.can_run() {
             let problem =
                 if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };

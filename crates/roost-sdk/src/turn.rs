@@ -71,6 +71,12 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.rows.is_restored_since_0_4()
     }
 
+    /// Whether the present life began while the tenant was in service, as by `roost import --only` or
+    /// `roost restore`. No `after_restore` follows that, and other objects have not gone back.
+    pub fn is_put_back(&self) -> bool {
+        self.invocation.rows.is_put_back()
+    }
+
     /// Names the export that this id was last imported from. A restore always changes it, and an
     /// import of other objects, which raises this one's version too, never does.
     pub fn restored_from(&self) -> Option<u64> {

@@ -30,6 +30,11 @@ pub struct Backup {
 }
 
 impl Backup {
+    pub(crate) fn tenants(&self) -> BTreeSet<&str> {
+        let tenants = self.objects.keys().map(ObjectKey::tenant);
+        tenants.chain(self.objects.is_empty().then_some("default")).collect()
+    }
+
     /// What one run of `roost import --only --replace` sends: the pages, and last the commit.
     pub fn replacement(
         &self,
@@ -210,7 +215,7 @@ impl Sim {
     }
 
     /// Returns how many objects were imported.
-    pub fn import(&mut self, backup: &Backup) -> usize {
+    pub(crate) fn import_objects(&mut self, backup: &Backup) -> usize {
         let floors = self.order(Order::Report, &mut idle).into_iter().map(|it| it.version_floor);
         let known = floors.fold(backup.version_floor, Version::max);
         let floor = floor_for_restore(known, backup.time, self.true_time()).expect("a floor");

@@ -52,12 +52,13 @@ mod past_restores;
 mod payments;
 mod reboots;
 mod restores;
+mod resumes;
 mod rewinds;
+mod rival_restores;
 mod run;
 mod scenario;
 mod shard_threads;
 mod shipping;
-mod shop_restored_by_0_3;
 mod strangers;
 mod tally;
 mod thin_quorums;
@@ -90,6 +91,7 @@ pub use network::NetworkFaults;
 pub use past_restores::run_past_restore;
 pub use restores::run_restore;
 pub use rewinds::run_rewind;
+pub use rival_restores::run_rival_restores;
 pub use roost_check::{Call, Class, Reply, Seat};
 use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::NodeId;
@@ -220,6 +222,15 @@ impl Sim {
         next.payments = std::mem::take(&mut self.payments);
         next.wait_until_healthy();
         next
+    }
+
+    /// Another cluster that begins now, and has a payment server of its own.
+    fn found_another(&mut self, topology: &Topology) -> Self {
+        let map = ClusterMap::found(topology, 1);
+        let mut other =
+            Self::founded_at(self.now, Seed(self.dice.u64(..)), map, self.shard_threads);
+        other.wait_until_healthy();
+        other
     }
 
     fn founded_at(now: Duration, seed: Seed, map: ClusterMap, shard_threads: usize) -> Self {

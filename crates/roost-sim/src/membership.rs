@@ -160,7 +160,7 @@ impl Sim {
         }
     }
 
-    fn change_map(&mut self, change: &MapChange) {
+    pub(crate) fn change_map(&mut self, change: &MapChange) {
         assert!(self.try_change_map(change), "{change:?} does not fit the map");
     }
 

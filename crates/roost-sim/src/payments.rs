@@ -26,8 +26,9 @@ pub struct Payments {
     pub refunded: BTreeSet<String>,
     /// Of the approved charges, by reference.
     labels: BTreeMap<String, String>,
-    /// How many more pages it gives before it says that it cannot list. `None` is no limit.
-    pages_left: Option<u32>,
+    cannot_list: bool,
+    /// Of any effect.
+    pub requests: u64,
     /// The keys under which each diarist's effect has run, by its token.
     pub(crate) keys_of_tokens: BTreeMap<u64, BTreeSet<String>>,
 }
@@ -40,16 +41,7 @@ impl Sim {
 
     /// Unless they may be, as at first, the payment server only charges and refunds.
     pub fn let_charges_be_listed(&mut self, may_be: bool) {
-        self.payments.pages_left = (!may_be).then_some(0);
-    }
-
-    pub fn deny_lists_after(&mut self, pages: u32) {
-        self.payments.pages_left = Some(pages);
-    }
-
-    /// The charges so far still stand, but no list shows them.
-    pub fn hide_charges(&mut self) {
-        self.payments.labels.clear();
+        self.payments.cannot_list = !may_be;
     }
 }
 
@@ -68,11 +60,10 @@ impl Payments {
         self.charged.range(format!("{order}/")..format!("{order}0"))
     }
 
-    fn list(&mut self, ListCharges { label_prefix, after, .. }: ListCharges) -> MarkedPage {
-        if self.pages_left == Some(0) {
+    fn list(&self, ListCharges { label_prefix, after, .. }: ListCharges) -> MarkedPage {
+        if self.cannot_list {
             return ChargePage::Unsupported("the payment server answered 404".into()).into();
         }
-        self.pages_left = self.pages_left.map(|pages| pages - 1);
         let charges: Vec<_> = (self.labels.iter())
             .filter(|(reference, label)| {
                 Some(*reference) > after.as_ref() && label.starts_with(&label_prefix)
@@ -92,12 +83,9 @@ impl Payments {
     /// `None` if the effect is not one of Larkspur's.
     pub(crate) fn serve(&mut self, run: &EffectRun) -> Option<Bytes> {
         let EffectRun { name, key, args, .. } = run;
+        self.requests += 1;
         if name == ListMarkedCharges::NAME {
             let page = self.list(serde_json::from_slice(args).expect("a query"));
-            return Some(serde_json::to_vec(&page).expect("it is plain data").into());
-        }
-        if name == ListCharges::NAME {
-            let page = self.list(serde_json::from_slice(args).expect("a query")).page;
             return Some(serde_json::to_vec(&page).expect("it is plain data").into());
         }
         // A diarist's effect may have the same name, but it is for no order.

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur::audit::PaymentAudit;
 use larkspur::cart::Cart;
 use larkspur::checkout::{Checkout, Stage};
 use larkspur::queue::Queue;
@@ -21,7 +20,7 @@ use crate::dice::{Dice, ms, secs, us};
 use crate::shard_threads::SHARD_THREADS;
 use crate::{Backup, Hazards, NetworkFaults, Seed, Sim, Tally, metros, object_key, plain_request};
 
-const SALE: &str = "gig";
+pub(crate) const SALE: &str = "gig";
 const BUYER: &str = "ada";
 /// The token of a charge that a timer makes. No restored order charges anew, so it alone shows that
 /// work which is done again has its old keys.
@@ -70,9 +69,10 @@ pub(crate) fn check_restores(
         sim = sim.into_successor(&metros(dice.pick(&WORLDS)), wait);
         restore(&mut sim, backup, &versions);
         for order in &orders {
+            assert!(sim.payments.charges(order.id()) <= 1, "{order:?} is charged twice");
             tally.note(check_order(&mut sim, order));
         }
-        check_audit(&mut sim);
+        check_books(&mut sim);
         let keys = sim.payments.keys_of_tokens.get(&SUBSCRIPTION);
         assert!(keys.is_none_or(|keys| keys.len() == 1), "the subscription is charged twice");
     }
@@ -96,20 +96,19 @@ fn restore(sim: &mut Sim, backup: &Backup, seen: &BTreeMap<ObjectKey, u64>) {
 }
 
 /// Says how the order ended.
-fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
+pub(crate) fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
     let (id, mut stage) = (order.id(), None);
     sim.eventually(secs(120), |sim| {
         stage = serde_json::from_value(read(sim, order, "status", &json!({}))).expect("a stage");
         match stage {
-            Some(
-                Stage::Held { .. } | Stage::Reserving | Stage::Paying | Stage::Refunding { .. },
-            ) => Err(format!("{id} is stuck at {stage:?}")),
+            Some(Stage::Reserving | Stage::Paying | Stage::Refunding { .. }) => {
+                Err(format!("{id} is stuck at {stage:?}"))
+            }
             _ => Ok(()),
         }
     });
     let (is_sold, seat) = (stage == Some(Stage::Sold), seat_of(id));
-    assert!(sim.payments.charges(id) <= 1, "{id} is charged twice");
-    let charged = sim.payments.charges(id) == 1;
+    let charged = sim.payments.charges(id) > 0;
     let refunded = charged && sim.payments.standing_charges(id) == 0;
     assert_eq!(is_sold, charged && !refunded, "{id} is {stage:?}: {charged}, refunded: {refunded}");
     let seat = read(sim, &object_key(SeatMap::NAME, SALE), "seat", &json!({"seat": seat}));
@@ -126,19 +125,15 @@ fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
     }
 }
 
-/// Once the charges of the orders that came after the cut are refunded, one stands for each sold seat.
-fn check_audit(sim: &mut Sim) {
-    let client = begin_write(sim, PaymentAudit::NAME, SALE, "start", &json!({"since_ms": 0}));
-    sim.wait_for(client).and_then(|it| it.answer.ok()?.result.ok()).expect("the audit starts");
-    sim.eventually(secs(300), |sim| {
-        let sold = read(sim, &object_key(SeatMap::NAME, SALE), "counts", &json!({}))["sold"].take();
-        let standing = sim.payments.charged.difference(&sim.payments.refunded).count();
-        (sold == standing).then_some(()).ok_or(format!("{standing} charges stand for {sold} seats"))
-    });
+/// The charges of the orders that came after the cut were refunded before the shop opened.
+fn check_books(sim: &mut Sim) {
+    let sold = read(sim, &object_key(SeatMap::NAME, SALE), "counts", &json!({}))["sold"].take();
+    let standing = sim.payments.charged.difference(&sim.payments.refunded).count();
+    assert!(sold == standing, "{standing} charges stand for {sold} seats");
 }
 
 /// An order, its cart and its one seat share a number.
-fn order_id(seat: u64) -> String {
+pub(crate) fn order_id(seat: u64) -> String {
     format!("{BUYER}~{seat}")
 }
 
@@ -146,11 +141,11 @@ pub(crate) fn seat_of(order: &str) -> u64 {
     order[BUYER.len() + 1..].parse().expect("an order's id ends in its seat")
 }
 
-fn call(method: &str, args: &Value) -> Call {
+pub(crate) fn call(method: &str, args: &Value) -> Call {
     Call { method: method.to_owned(), args: args.to_string().into() }
 }
 
-fn read(sim: &mut Sim, object: &ObjectKey, method: &str, args: &Value) -> Value {
+pub(crate) fn read(sim: &mut Sim, object: &ObjectKey, method: &str, args: &Value) -> Value {
     let (gateway, read) = (sim.any_gateway(), Operation::Read(call(method, args)));
     let answer = sim.request(gateway, plain_request(object, read)).and_then(|it| it.answer.ok());
     serde_json::from_slice(&answer.expect("an answer").result.expect("a result")).expect("JSON")
@@ -173,7 +168,7 @@ pub(crate) struct Shop {
 
 impl Shop {
     /// Buyers stop here, so that a slow export does not make a slow story.
-    const SEATS: u64 = 400;
+    pub(crate) const SEATS: u64 = 400;
 
     pub(crate) fn open(sim: &mut Sim) -> Self {
         for (class, method, args) in [
@@ -187,6 +182,22 @@ impl Shop {
                 .and_then(|it| it.answer.ok()?.result.ok())
                 .expect("the sale opens");
         }
+        Self::in_trouble(sim, 0)
+    }
+
+    /// In a restored cluster. The buyers from `seats_tried` on send their orders again.
+    pub(crate) fn reopen(sim: &mut Sim, seats_tried: u64, lacks_hall: bool) -> Self {
+        if lacks_hall { Self::open(sim) } else { Self::in_trouble(sim, seats_tried) }
+    }
+
+    /// `None` if it loses its cut.
+    pub(crate) fn export(&mut self, sim: &mut Sim) -> Option<Backup> {
+        let meanwhile = &mut |sim: &mut Sim| self.step(sim);
+        let (epoch, time) = sim.cut(meanwhile);
+        sim.end_export(epoch, time, meanwhile)
+    }
+
+    fn in_trouble(sim: &mut Sim, seats_tried: u64) -> Self {
         for id in sim.nodes() {
             let offset_ms = sim.dice.pick(&[0, 0, 0, -300, -20, 20, 300]);
             sim.step_clock(id, offset_ms);
@@ -199,7 +210,7 @@ impl Shop {
         });
         sim.set_hazards(Hazards { failed_effect, held_batch: 0.2, ..Hazards::default() });
         let fault_chance = sim.dice.pick(&[0.0, 0.005, 0.02]);
-        Self { seats_tried: 0, holding: BTreeMap::new(), failed: Vec::new(), fault_chance }
+        Self { seats_tried, holding: BTreeMap::new(), failed: Vec::new(), fault_chance }
     }
 
     /// With those that the file lacks.

@@ -68,6 +68,10 @@ pub enum Bug {
     ForgottenMailInTransit,
     /// An effect's key is made from its object's version, as if a request had recorded it.
     ForgottenLineage,
+    /// A restored tenant's effects run before `roost resume`.
+    EffectsBeforeResume,
+    /// A restored tenant serves clients before its app has reconciled.
+    OpenBeforeReconciled,
     /// A follower reports an entry to a gateway before it is synced.
     ReportBeforeSync,
     UnconfirmedReport,

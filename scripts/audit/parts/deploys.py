@@ -169,6 +169,7 @@ def read_halls(cluster: Cluster) -> None:
 def restore(cluster: Cluster, record: DeployRecord, file: Path, dice: random.Random) -> None:
     """Imports what was exported under the bad build. A till's next number shows where the cut is."""
     cluster.run("import", file)
+    cluster.run("resume", "--accept-repeats")
     cluster.attempt("failed", "retry", "--all")
     for node in cluster.nodes:
         user, till = User(cluster, node, [], node.name), f"till/{node.site}"

@@ -177,6 +177,7 @@ def restore_once_more(lab: Lab, record: RestoreRecord, file: Path) -> None:
     """Its payments go to a server of its own, since the orders were settled by the last restore."""
     cluster = lab.found(record.again, lab.world(), payments.serve(record.again, lab.options.seed))
     cluster.run("import", file)
+    cluster.run("resume")
     for log in [*ROAMING_LOGS, BORN_TOO_LATE]:
         user_of(cluster, lab.dice).insist(append(log, unique("key")))
 
@@ -188,6 +189,7 @@ def perform(lab: Lab, record: RestoreRecord) -> None:
     old.stop(SIGKILL)
     new = lab.found(record, lab.world(), payment_url)
     despite_a_failover(new, lab.dice, lab.dice.choice(new.nodes).site, "import", file)
+    new.run("resume")
     restored = Restored(new, record, lab.dice)
     restored.read_everything()
     stages = [record.final[f"{start.target}/status"]["result"] for start in restored.starts]

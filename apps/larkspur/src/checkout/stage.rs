@@ -6,10 +6,6 @@ use roost_sdk::data;
 #[data]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub enum Stage {
-    /// It may have been paid for before a restore, and takes no money until that is settled.
-    Held {
-        reason: Doubt,
-    },
     Reserving,
     Paying,
     Sold,
@@ -28,33 +24,37 @@ pub enum Stage {
 
 #[data]
 #[serde(rename_all = "snake_case")]
-pub enum Doubt {
-    /// The payment server does not list its charges, or does not answer.
-    ChargesUnlisted,
-    /// A charge for this order stands, in a hall that this cluster has never had.
-    ChargedElsewhere,
-}
-
-#[data]
-#[serde(rename_all = "snake_case")]
 pub enum Reason {
     NotAdmitted,
     NotHeld,
     Declined,
     PaymentUnanswered,
     PaidTooLate,
+    /// The hall was put back from a backup, and takes no card until it has been audited.
+    HallClosed,
 }
 
-/// A stage as it is stored. It can gain no variant, or release 0.3 could not share its rows.
+/// A stage as it is stored. It can gain no variant, or the last release could not share its rows.
 #[data]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub(super) enum Phase {
     Reserving,
     Paying,
     Sold,
-    Failed { reason: Reason },
-    Refunding { reason: Reason },
-    Refunded { reason: Reason },
+    Failed { reason: Cause },
+    Refunding { reason: Cause },
+    Refunded { reason: Cause },
+}
+
+/// A reason as it is stored.
+#[data]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Cause {
+    NotAdmitted,
+    NotHeld,
+    Declined,
+    PaymentUnanswered,
+    PaidTooLate,
 }
 
 /// The phases in the order in which they come.
@@ -76,14 +76,29 @@ impl Phase {
         }
     }
 
-    pub(super) fn shown(self, doubt: impl FnOnce() -> Option<Doubt>) -> Stage {
+    pub(super) fn shown(self, found_hall_closed: impl FnOnce() -> bool) -> Stage {
         match self {
-            Self::Reserving => doubt().map_or(Stage::Reserving, |reason| Stage::Held { reason }),
+            Self::Reserving => Stage::Reserving,
             Self::Paying => Stage::Paying,
             Self::Sold => Stage::Sold,
-            Self::Failed { reason } => Stage::Failed { reason },
-            Self::Refunding { reason } => Stage::Refunding { reason },
-            Self::Refunded { reason } => Stage::Refunded { reason },
+            Self::Failed { .. } if found_hall_closed() => {
+                Stage::Failed { reason: Reason::HallClosed }
+            }
+            Self::Failed { reason } => Stage::Failed { reason: reason.into() },
+            Self::Refunding { reason } => Stage::Refunding { reason: reason.into() },
+            Self::Refunded { reason } => Stage::Refunded { reason: reason.into() },
+        }
+    }
+}
+
+impl From<Cause> for Reason {
+    fn from(cause: Cause) -> Self {
+        match cause {
+            Cause::NotAdmitted => Self::NotAdmitted,
+            Cause::NotHeld => Self::NotHeld,
+            Cause::Declined => Self::Declined,
+            Cause::PaymentUnanswered => Self::PaymentUnanswered,
+            Cause::PaidTooLate => Self::PaidTooLate,
         }
     }
 }

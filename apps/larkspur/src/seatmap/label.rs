@@ -3,28 +3,21 @@
 use form_urlencoded::Serializer;
 use roost_sdk::limits::is_valid_id;
 
-use super::Seats;
-use super::references::name_of;
-
 /// The start of all of a tenant's labels, and of no other tenant's.
 pub fn of_tenant(tenant: &str) -> String {
     Serializer::new(String::new()).append_pair("tenant", tenant).finish() + "&"
 }
 
 /// The start of all of a sale's labels, and of no other sale's.
-fn of_sale(tenant: &str, sale: &str) -> String {
+pub fn of_sale(tenant: &str, sale: &str) -> String {
     of_tenant(tenant) + &Serializer::new(String::new()).append_pair("sale", sale).finish() + "&"
 }
 
-/// The start of an order's labels. It is the same in every cluster, so that an order which is sent
-/// again can find its earlier charges.
-pub fn of_order(tenant: &str, sale: &str, order: &str, seats: &Seats) -> String {
-    format!("{}order={}", of_sale(tenant, sale), name_of(&(order, seats)))
-}
-
 /// `hall` tells the hall from any other with its id, in this shop or another.
-pub fn of_charge(order_label: &str, hall: &str) -> String {
-    Serializer::new(order_label.to_owned()).append_pair("hall", hall).finish()
+pub fn of_charge(tenant: &str, sale: &str, order: &str, hall: &str) -> String {
+    let rest =
+        Serializer::new(String::new()).extend_pairs([("order", order), ("hall", hall)]).finish();
+    of_sale(tenant, sale) + &rest
 }
 
 /// `None` unless the label names a sale that could exist.

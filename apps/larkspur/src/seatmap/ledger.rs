@@ -1,18 +1,18 @@
 //! Remembers a sale's payments after its hall is deleted, so that no audit takes them for lost.
 
-use roost_sdk::{Cell, Class, State, Table, Turn, class};
+use roost_sdk::{Cell, Class, Outcome, State, Table, Then, Turn, class};
 
 use super::audit::PaymentAudit;
-use super::references::{name_of, present_life};
+use super::references::name_of;
 
-/// The id of the ledger that also says whether a hall which is made after an import may sell unlisted.
-pub(crate) const NEW_HALLS: &str = "new-halls";
+/// The id of the ledger that notes whether the shop has ever taken a card, and its one entry.
+const CARDS: &str = "card-payments";
 
 #[derive(State)]
 pub struct PaymentLedger {
     /// The hash of each reference that a hall with this id has given out. It shows no buyer.
     issued: Table<String, ()>,
-    /// In [`NEW_HALLS`], the life in which no charge of a lost hall stands.
+    #[expect(dead_code, reason = "Roost 0.4 stored it")]
     settled_life: Cell<Option<u64>>,
 }
 
@@ -24,23 +24,6 @@ impl PaymentLedger {
         self.issued.insert(&hash, &());
     }
 
-    #[roost(internal)]
-    pub fn life(&mut self, turn: &mut Turn<Self>) -> u64 {
-        present_life(turn)
-    }
-
-    #[roost(internal)]
-    pub fn settle(&mut self, turn: &mut Turn<Self>, life: u64) {
-        if life == present_life(turn) {
-            self.settled_life.set(&Some(life));
-        }
-    }
-
-    #[roost(internal)]
-    pub fn is_settled(&mut self, turn: &mut Turn<Self>) -> bool {
-        self.settled_life.get() == Some(present_life(turn))
-    }
-
     /// Those of the references that it has no record of.
     #[roost(internal)]
     pub fn unrecorded(&self, mut references: Vec<String>) -> Vec<String> {
@@ -48,21 +31,45 @@ impl PaymentLedger {
         references
     }
 
-    /// Tells the audit which of the references are lost. To have no record of one shows that only if
-    /// the charge `is_ours`, since it may be another shop's.
+    // Only Roost 0.4 calls the rest, from its nodes or from its exports.
+
     #[roost(internal)]
-    pub fn find_lost(
+    fn life(&self) -> u64 {
+        0
+    }
+
+    #[roost(internal)]
+    fn settle(&mut self, life: u64) {
+        _ = life;
+    }
+
+    #[roost(internal)]
+    fn is_settled(&self) -> bool {
+        true
+    }
+
+    #[roost(internal)]
+    fn find_lost(
         &mut self,
         turn: &mut Turn<Self>,
         audit: String,
         references: Vec<String>,
         is_ours: bool,
     ) {
-        let unrecorded = self.unrecorded(references);
-        if is_ours || unrecorded.is_empty() {
-            turn.send(&audit, PaymentAudit::CALL.refund_lost(unrecorded));
-        } else {
-            turn.send(&audit, PaymentAudit::CALL.note_unknown(turn.id()));
-        }
+        _ = (references, is_ours);
+        turn.send(&audit, PaymentAudit::CALL.note_unknown(turn.id()));
     }
+}
+
+pub(super) fn note_card_payment<C>(turn: &mut Turn<C>) {
+    turn.send(CARDS, PaymentLedger::CALL.record(&name_of(&CARDS)));
+}
+
+/// Give the callback's outcome to [`has_taken_no_card`].
+pub(super) fn ask_about_cards<C>(turn: &mut Turn<C>, then: Then<C, Vec<String>>) {
+    turn.ask(CARDS, PaymentLedger::CALL.unrecorded(vec![CARDS.into()]), then);
+}
+
+pub(super) fn has_taken_no_card(outcome: Outcome<Vec<String>>) -> bool {
+    outcome.is_ok_and(|unrecorded| !unrecorded.is_empty())
 }

@@ -5,12 +5,13 @@
 //! folder too.
 
 pub mod audit;
+mod books;
 mod chart;
 mod claim;
+mod earlier;
 mod front;
 mod guard;
-mod history;
-pub(crate) mod label;
+mod label;
 mod lapses;
 pub mod ledger;
 pub mod queue;
@@ -22,18 +23,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_sdk::{
-    Caller, Cell, Class, Outcome, Refusal, State, Table, Timestamp, Turn, class, data,
+    Answer, Caller, Cell, Class, Outcome, Refusal, State, Table, Timestamp, Turn, class, data,
 };
 
+use self::audit::PaymentAudit;
+pub use self::books::{Charges, Findings};
 pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
-use self::history::vouch_for_new_halls;
-pub use self::history::{IfUnlisted, PaymentHistory};
+pub use self::earlier::{IfUnlisted, PaymentHistory};
 use self::lapses::Lapse;
-use self::ledger::{NEW_HALLS, PaymentLedger};
 pub use self::references::Payment;
-pub(crate) use self::references::name_of;
-use self::references::{present_life, reference};
+use self::references::present_life;
 use self::roll::{Heard, Page, new_serial};
 pub use self::view::{BuyersView, OwnSeat};
 use crate::page::DEFAULT_PAGE;
@@ -78,11 +78,15 @@ pub struct SeatMap {
     /// The seats that each payment has bought, by the hash of its reference. Sales of release 0.3
     /// are not here.
     paid: Table<String, Seats>,
-    /// The life in which an operator has said that no lost charge stands.
+    /// The life in which each payment that has bought nothing was issued, by the hash of its reference.
+    /// Those of Roost 0.4 are not here.
+    unsold: Table<String, u64>,
+    /// The life in which it was found fit to take cards, after it had been put back.
     settled_life: Cell<Option<u64>>,
-    /// It was made after a whole import, and after the upgrade from release 0.3.
+    has_taken_cards: Cell<bool>,
+    #[expect(dead_code, reason = "Roost 0.4 stored it")]
     follows_import: Cell<bool>,
-    /// It has told the shop that no restore has lost a hall.
+    #[expect(dead_code, reason = "Roost 0.4 stored it")]
     has_vouched: Cell<bool>,
 }
 
@@ -147,6 +151,9 @@ pub enum SeatRefusal {
 
 #[derive(Debug, thiserror::Error, Refusal)]
 pub enum LockRefusal {
+    #[error("the hall was put back from a backup, and has yet to pass its audit")]
+    HallClosed,
+    /// Only a hall of Roost 0.4 says this.
     #[error("the order may have been paid for before the hall was restored")]
     SearchFirst,
     #[error(transparent)]
@@ -166,7 +173,6 @@ impl SeatMap {
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
         self.name.set(&turn.unique_name());
         self.serial.set(&new_serial(turn));
-        self.note_creation(turn);
         Ok(())
     }
 
@@ -266,36 +272,44 @@ impl SeatMap {
         sold.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
     }
 
-    /// Lets the orders that are `held` after a restore go on, and all later ones until the next
-    /// restore. First refund whatever this sale has charged and lost. With `new_halls`, that goes too
-    /// for every hall that is made after the restore, so first refund the charges of all lost halls.
-    pub fn resume_payments(&mut self, turn: &mut Turn<Self>, new_halls: Option<bool>) {
+    /// Lets a hall that was put back take cards, though its audit has not passed. First refund the sales
+    /// that it has forgotten, or give their buyers the seats again.
+    pub fn reopen(&mut self, turn: &mut Turn<Self>) {
         self.settled_life.set(&Some(present_life(turn)));
-        if new_halls == Some(true) {
-            vouch_for_new_halls(turn);
+    }
+
+    #[roost(internal)]
+    pub fn audit_if_closed(&mut self, turn: &mut Turn<Self>) {
+        if self.is_closed_to_cards(turn) {
+            turn.send(turn.id(), PaymentAudit::CALL.check_hall(present_life(turn)));
         }
     }
 
     #[roost(internal)]
-    fn on_shops_life(&mut self, turn: &mut Turn<Self>, asked_in: u64, outcome: Outcome<u64>) {
-        if let Ok(life) = outcome
-            && asked_in == present_life(turn)
-        {
-            turn.send(NEW_HALLS, PaymentLedger::CALL.settle(life));
+    pub fn pass_audit(&mut self, turn: &mut Turn<Self>, life: u64) {
+        if life == present_life(turn) {
+            self.reopen(turn);
         }
     }
 
     #[roost(internal)]
-    pub fn payment_history(&mut self, turn: &mut Turn<Self>) -> PaymentHistory {
-        self.history(turn)
+    pub fn account_for(&mut self, turn: &mut Turn<Self>, charges: Charges) -> Answer<Findings> {
+        self.examine(turn, charges)
     }
 
-    /// The seats that are sold on each of these payments, if any are.
     #[roost(internal)]
-    pub fn bought_with(&self, references: Vec<String>) -> BTreeMap<String, Seats> {
-        let bought =
-            |reference| self.paid.get(&name_of(&reference)).map(|seats| (reference, seats));
-        references.into_iter().filter_map(bought).collect()
+    fn on_unrecorded(
+        &mut self,
+        findings: Findings,
+        unknown: Vec<String>,
+        is_own: bool,
+        outcome: Outcome<Vec<String>>,
+    ) -> Answer<Findings> {
+        Answer::ok(match outcome {
+            Ok(unrecorded) => findings.with(unknown, unrecorded, is_own),
+            // With no word from the ledger, none is surely lost.
+            Err(_) => findings.with(unknown, Vec::new(), true),
+        })
     }
 
     /// Hands the buyer's holds to an order for the time that its payment may take.
@@ -312,7 +326,7 @@ impl SeatMap {
         self.change(turn, &seats, Some(locked), held_by(&buyer, turn.now()))
     }
 
-    /// For an order that has not looked for its earlier charges, which a restored hall refuses.
+    /// Like `lock`, and names the payment of the checkout with this `id`.
     #[roost(internal)]
     pub fn lock_to_pay(
         &mut self,
@@ -323,65 +337,12 @@ impl SeatMap {
         seats: Seats,
         ttl: Duration,
     ) -> std::result::Result<Payment, LockRefusal> {
-        if self.has_unsettled_restore(turn) {
-            return Err(LockRefusal::SearchFirst);
+        if self.is_closed_to_cards(turn) {
+            return Err(LockRefusal::HallClosed);
         }
-        Ok(self.lock_after_search(turn, id, order, buyer, seats, ttl)?)
-    }
-
-    /// Like `lock`, and names the payment of the checkout with this `id`.
-    #[roost(internal)]
-    pub fn lock_after_search(
-        &mut self,
-        turn: &mut Turn<Self>,
-        id: String,
-        order: String,
-        buyer: String,
-        seats: Seats,
-        ttl: Duration,
-    ) -> Result<Payment> {
-        self.note_payment(turn);
         self.lock_lives.insert(&order, &present_life(turn));
         self.lock(turn, order, buyer, seats.clone(), ttl)?;
-        let mut payment = self.next_payment(turn, &id, &seats);
-        let name = name_of(&(&id, &seats));
-        self.payments.insert(&name, &(self.payments.get(&name).unwrap_or(0) + 1));
-        let hash = name_of(&payment.reference);
-        self.issued.insert(&hash, &());
-        turn.send(turn.id(), PaymentLedger::CALL.record(&hash));
-        let order_label = label::of_order(turn.tenant(), turn.id(), &id, &seats);
-        payment.label = Some(label::of_charge(&order_label, &self.name.get()));
-        Ok(payment)
-    }
-
-    /// Passes on to the ledger the references that this hall did not give out. They follow every
-    /// record that a hall with this id has sent there, which a question from the audit could overtake.
-    /// `hall` is the name in their labels, unless the audit knows already that they are this shop's.
-    #[roost(internal)]
-    pub fn find_lost(
-        &mut self,
-        turn: &mut Turn<Self>,
-        audit: String,
-        mut references: Vec<String>,
-        hall: Option<String>,
-    ) {
-        let is_ours = hall.is_none_or(|name| !name.is_empty() && name == self.name.get());
-        references.retain(|reference| !self.issued.contains(&name_of(reference)));
-        turn.send(turn.id(), PaymentLedger::CALL.find_lost(&audit, references, is_ours));
-    }
-
-    /// What the checkout may have been charged under before a restore, if it gets no lock here.
-    #[roost(internal)]
-    pub fn lost_payments(
-        &mut self,
-        turn: &mut Turn<Self>,
-        id: String,
-        seats: Seats,
-    ) -> Vec<String> {
-        match self.hall.get() {
-            Some(_) => self.next_payment(turn, &id, &seats).lost,
-            None => Vec::new(),
-        }
+        Ok(self.issue_payment(turn, &id, &seats))
     }
 
     /// Refused once the order's lock has lapsed, or if the hall has been restored since it was
@@ -473,21 +434,56 @@ impl SeatMap {
         self.hall.set(&Some(hall));
     }
 
+    // Only Roost 0.4 needs the next six, on its nodes or for the work in its exports.
+
+    #[roost(internal)]
+    pub fn lock_after_search(
+        &mut self,
+        turn: &mut Turn<Self>,
+        id: String,
+        order: String,
+        buyer: String,
+        seats: Seats,
+        ttl: Duration,
+    ) -> std::result::Result<Payment, LockRefusal> {
+        self.lock_to_pay(turn, id, order, buyer, seats, ttl)
+    }
+
+    #[roost(internal)]
+    fn payment_history(&self) -> PaymentHistory {
+        PaymentHistory::Known
+    }
+
+    #[roost(internal)]
+    fn lost_payments(&self, id: String, seats: Seats) -> Vec<String> {
+        _ = (id, seats);
+        Vec::new()
+    }
+
+    #[roost(internal)]
+    fn on_shops_life(&mut self, asked_in: u64, outcome: Outcome<u64>) {
+        _ = (asked_in, outcome);
+    }
+
+    #[roost(internal)]
+    fn bought_with(&self, references: Vec<String>) -> BTreeMap<String, Seats> {
+        self.seats_bought_with(references)
+    }
+
+    #[roost(internal)]
+    fn find_lost(
+        &mut self,
+        turn: &mut Turn<Self>,
+        audit: String,
+        references: Vec<String>,
+        hall: Option<String>,
+    ) {
+        _ = (references, hall);
+        turn.send(&audit, PaymentAudit::CALL.note_unknown(turn.id()));
+    }
+
     fn take_life_of_lock(&mut self, order: &String) -> Option<u64> {
         self.lock_lives.get(order).inspect(|_| self.lock_lives.remove(order))
-    }
-
-    /// The order still has its lock, so its payment is the latest for its id and seats.
-    fn record_sale(&mut self, life: u64, id: &str, seats: &Seats) {
-        if let Some(uses) = self.payments.get(&name_of(&(id, seats))) {
-            let payment = reference(&self.name.get(), life, id, seats, uses - 1);
-            self.paid.insert(&name_of(&payment), seats);
-        }
-    }
-
-    fn next_payment(&self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
-        let uses = self.payments.get(&name_of(&(id, seats))).unwrap_or(0);
-        Payment::new(turn, &self.name.get(), id, seats, uses)
     }
 
     /// Counts `seats` towards the user's limit, beside those that they still hold or are paying

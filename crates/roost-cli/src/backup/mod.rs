@@ -14,6 +14,7 @@ mod output;
 mod plain;
 mod progress;
 mod put_back;
+pub mod resume;
 mod running_releases;
 mod shapes;
 mod shards;

@@ -16,7 +16,7 @@ use std::fmt;
 use anyhow::Result;
 use roost_client::Target;
 use roost_config::{ClusterConfig, Layout, Mode};
-use roost_core::cluster::{MEMBERS, NodeState};
+use roost_core::cluster::{MEMBERS, NodeState, Restored};
 use roost_core::ids::{NodeId, ShardId};
 use roost_disk::Usage;
 use roost_node::exec::blocks::Block;
@@ -64,6 +64,8 @@ struct Status {
     /// The worst first.
     findings: Vec<Finding>,
     blocks: Vec<Block>,
+    /// The tenants that an import has shut, or that are a rehearsal.
+    restored: BTreeMap<String, Restored>,
     /// Why work of deployed apps waits.
     app_troubles: Vec<String>,
     /// Things to do that concern no one shard.
@@ -115,8 +117,14 @@ impl Status {
             shards_serving,
             shards_short,
             blocks: KnownBlocks::of(&survey.reports).in_force(),
+            restored: remote
+                .config
+                .restored_tenants()
+                .map(|(name, it)| (name.into(), it))
+                .collect(),
             findings: findings(remote, survey),
             advice: (partitions.iter().map(Partition::advice))
+                .chain(remote.config.restored_tenants().map(|(name, it)| it.advice(name)))
                 .chain(advice_on_fence(remote, survey))
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(advice_on_time(survey))
@@ -351,6 +359,9 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cluster, shards, shards_serving, nodes, .. } = self;
         let verdict = match self.healthy {
+            true if self.restored.values().any(|&it| it != Restored::Rehearsal) => {
+                "healthy, but A RESTORED TENANT IS SHUT"
+            }
             true => "healthy",
             false if !self.partitions.is_empty() => "PARTITIONED",
             false if shards_serving == shards && has_lost_writes(nodes) => {

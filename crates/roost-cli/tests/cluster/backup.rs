@@ -118,6 +118,7 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
     assert!(misspelt.contains("no class") && !file.exists(), "{misspelt}");
     old.roost(&["export", file.to_str().unwrap()]).await.ok();
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
+    new.resume().await;
 
     let exported = contents(&std::fs::read_to_string(&file).unwrap());
     assert!(exported.len() > 199 + 2, "the large object takes several records");
@@ -134,6 +135,7 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
 
     put(&client, "r/9 é", "newer").await;
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
+    new.resume().await;
     assert_eq!(get(&client, "r/9 é").await, "newer");
 }
 
@@ -150,6 +152,7 @@ async fn a_client_of_the_old_cluster_is_served_by_the_restored_one() {
     }
 
     assert!(import_from_pipe(&new, "-", &export));
+    new.resume().await;
     for (id, value) in ids.into_iter().zip([json!("exported"), json!(null)]) {
         let path = format!("/v1/objects/register/{}/get", id.replace(' ', "%20"));
         let read: Value = new.client("lon1-0").request(Method::GET, &path, &()).await.unwrap();
@@ -166,6 +169,7 @@ async fn an_import_that_is_run_again_brings_back_neither_a_deleted_object_nor_it
     let export = old.roost(&["export", "-"]).await.ok();
 
     assert!(import_from_pipe(&new, "-", &export));
+    new.resume().await;
     new.client("nyc1-0").object("seatmap", "hall").delete().await.unwrap();
     assert!(import_from_pipe(&new, "-", &export));
     let hall = new.roost(&["inspect", "seatmap", "hall", "--json"]).await.json();
@@ -187,6 +191,7 @@ async fn a_cluster_under_load_exports_and_a_cut_file_imports_nothing() {
 
     std::fs::write(&file, export).unwrap();
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
+    new.resume().await;
     let whole: Vec<Value> = read(&old.client("nyc1-0"), "log", "shared", "read").await;
     let backed_up: Vec<Value> = read(&new.client("nyc1-0"), "log", "shared", "read").await;
     assert!(backed_up.len() >= 6 && whole.starts_with(&backed_up));
@@ -249,6 +254,7 @@ async fn an_import_that_stopped_within_a_pinned_object_is_finished_by_the_next()
     let first_record: String = export.split_inclusive('\n').take(2).collect();
     assert!(!import_from_pipe(&cluster, "-", &first_record));
     assert!(import_from_pipe(&cluster, "-", &export));
+    cluster.resume().await;
     assert_eq!(read::<Vec<Value>>(&client, "log", "large", "read").await.len(), 16);
     let log = cluster.roost(&["inspect", "log", "large", "--json"]).await.json();
     assert_eq!(
@@ -315,6 +321,7 @@ async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
     };
     until("the order owes a refund", async || owes_refund(&old).await).await;
     assert!(import_from_pipe(&new, "-", &old.roost(&["export", "-"]).await.ok()));
+    new.roost(&["resume", "--args", r#"{"accept": ["unlisted"]}"#]).await.ok();
     until("the restored order does", async || owes_refund(&new).await).await;
 }
 
@@ -336,6 +343,7 @@ async fn work_waits_for_an_object_that_has_no_place_until_that_may_go_anywhere()
     assert!(error.contains("1 objects that have timers"), "{error}");
     assert_eq!(new.roost(&["inspect", "seatmap", "hall", "--json"]).await.json()["exists"], false);
     new.roost(&["import", file.to_str().unwrap(), "--place-anywhere"]).await.ok();
+    new.resume().await;
     assert_eq!(get(&new.client("nyc1-0"), "pinned").await, 1);
     assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "hall", "counts").await["held"], 1);
 }
@@ -364,6 +372,7 @@ async fn an_import_reads_a_pipe_that_has_a_path() {
     let export = cluster.roost(&["export", "-"]).await.ok();
     client.object("register", "r").delete().await.unwrap();
     assert!(import_from_pipe(&cluster, "/dev/stdin", &export));
+    cluster.resume().await;
     assert_eq!(get(&client, "r").await, 1);
 }
 

@@ -40,6 +40,7 @@ async fn a_confined_object_is_restored_into_the_same_sites() {
     old.roost(&["export", &file]).await.ok();
 
     new.roost(&["import", &file]).await.ok();
+    new.resume().await;
     let report = new.roost(&["inspect", "register", "private@lon1", "--json"]).await.json();
     assert!(report["site"] == "lon1" && !report.to_string().contains("lon4"), "{report}");
     assert_eq!(get(&new.client("lon1-0"), "private@lon1").await, "kept");
@@ -60,7 +61,7 @@ async fn an_object_that_an_import_refuses_stops_no_export() {
     assert!(refusal.is_none_or(|it| it.contains("register/private@lon1")));
     let failure = new.roost(&["export", "-"]).await.failure();
     assert!(failure.is_none(), "{failure:?}");
-    assert!(get(&new.client("lon1-0"), "private@lon1").await.is_null());
+    assert!(new.stored("private@lon1").await.is_null());
 }
 
 /// One machine takes connections and says nothing. Another crashes as the export's survey ends.

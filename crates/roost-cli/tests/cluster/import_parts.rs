@@ -31,13 +31,16 @@ async fn each_file_of_one_time_is_imported_and_none_finishes_another() {
     }
 
     let client = new.client("nyc1-0");
-    let admin = new.builder("nyc1-0").token(new.token(&["admin", "test"]).await);
-    begin_import(&admin.build().unwrap(), &registers).await;
+    begin_import(&new.admin("nyc1-0").await, &registers).await;
     let error = new.roost(&["import", &acme]).await.error();
     assert!(error.contains("acme") && error.contains("tenant set"), "{error}");
     let of_acme = add_acme(&new).await;
     for file in [&acme, &logs, &registers] {
         new.roost(&["import", file]).await.ok();
+    }
+    assert!(new.roost(&["resume"]).await.error().contains("acme, default"));
+    for tenant in ["acme", "default"] {
+        new.roost(&["resume", "--tenant", tenant]).await.ok();
     }
     assert_eq!(get(&of_acme, "r").await, "acme's");
     assert_eq!(get(&client, "r").await, "default's");

@@ -15,6 +15,7 @@ async fn import_registers(changes: &[Value]) -> Cluster {
     let file = file_of_registers(&cluster, changes).await;
     cluster.roost(&["import", &file, "--dry-run"]).await.ok();
     cluster.roost(&["import", &file]).await.ok();
+    cluster.resume().await;
     cluster
 }
 
@@ -146,8 +147,8 @@ async fn a_dry_run_names_just_the_objects_that_the_real_run_leaves_out() {
     changes
         .extend(["lon1", "lon2", "lon3", "lon4", "nyc5"].map(with_fifth_site).map(pinned_within));
     let file = file_of_registers(&cluster, &changes).await;
-    begin_import(&client, &file).await;
     put(&client, "1", "in use").await;
+    begin_import(&client, &file).await;
     let london = "lon1,lon2,lon3,lon4,lon5";
     cluster
         .roost(&["move", "register", "4", "lon1", "--accept", "old-bytes", "--confine", london])
@@ -155,7 +156,7 @@ async fn a_dry_run_names_just_the_objects_that_the_real_run_leaves_out() {
         .ok();
 
     for line in [&["import", &file, "--dry-run"][..], &["import", &file]] {
-        assert!(get(&client, "0").await.is_null());
+        assert!(cluster.stored("0").await.is_null());
         let error = cluster.roost(line).await.error();
         let is_named = |index: &usize| error.contains(&format!("register/{index}:"));
         let left_out = Vec::from_iter((0..changes.len()).filter(is_named));
@@ -188,6 +189,7 @@ async fn no_import_brings_a_confinement_that_would_stop_the_backup() {
     assert!(outcome.to_string().contains("continuous backup"), "{outcome}");
 
     cluster.roost(&["import", &file, "--place-anywhere"]).await.ok();
+    cluster.resume().await;
     assert_eq!(get(&client, "0").await, 7);
     until_backed_up(&cluster, &moment().await).await;
 }

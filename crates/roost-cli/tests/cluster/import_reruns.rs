@@ -6,12 +6,15 @@ use crate::backup::sealed;
 use crate::harness::{Cluster, call, get, put, read};
 
 #[tokio::test]
-async fn work_waits_for_an_id_that_a_client_has_filled_between_two_runs() {
+async fn work_waits_for_an_id_that_was_filled_between_two_runs() {
     let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
     let client = old.client("nyc1-0");
     call(&client, "seatmap", "hall", "create", json!({"seats": 3})).await;
     let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
     call(&client, "seatmap", "hall", "hold", hold).await;
+    put(&client, "r", "in use").await;
+    let other = new.dir().join("other").display().to_string();
+    old.roost(&["export", &other]).await.ok();
     put(&client, "r", "exported").await;
     old.roost(&["move", "register", "r", "nyc4", "--pin"]).await.ok();
     let export = old.roost(&["export", "-"]).await.ok().replace("nyc4", "mars");
@@ -21,16 +24,17 @@ async fn work_waits_for_an_id_that_a_client_has_filled_between_two_runs() {
 
     assert!(new.roost(&["import", &file]).await.error().contains("--place-anywhere"));
     let (client, rerun) = (new.client("nyc1-0"), ["import", &file, "--place-anywhere"]);
-    put(&client, "r", "in use").await;
+    new.roost(&["import", &other, "--only", "register/r"]).await.ok();
     for _ in 0..2 {
         let error = new.roost(&rerun).await.error();
         assert!(error.contains("register/r: in_use"), "{error}");
         let error = new.roost(&["export", "-"]).await.error();
         assert!(error.contains("hall") && error.contains("partly imported"), "{error}");
-        assert_eq!(get(&client, "r").await, "in use");
+        assert_eq!(new.stored("r").await, "in use");
     }
-    client.object("register", "r").delete().await.unwrap();
+    new.admin("nyc1-0").await.object("register", "r").delete().await.unwrap();
     new.roost(&rerun).await.ok();
+    new.resume().await;
     assert_eq!(get(&client, "r").await, "exported");
     assert_eq!(read::<Value>(&client, "seatmap", "hall", "counts").await["held"], 1);
 }

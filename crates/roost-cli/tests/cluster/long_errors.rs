@@ -28,6 +28,7 @@ async fn import_row(row: &[u8], value: &[u8]) -> Cluster {
     let file = cluster.dir().join("file").display().to_string();
     std::fs::write(&file, sealed(header, &[&record.to_string()])).unwrap();
     cluster.roost(&["import", &file]).await.ok();
+    cluster.resume().await;
     cluster
 }
 

@@ -13,7 +13,7 @@ use crate::membership::start_added_node;
 const LONDON: [&str; 5] = ["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"];
 
 /// The commands of the runbook's section, block by block.
-fn runbook_steps() -> [&'static str; 3] {
+fn runbook_steps() -> [&'static str; 4] {
     let mut sections = include_str!("../../../../docs/operations/runbook.md").split("\n## ");
     let section = sections.find(|it| it.starts_with("A metro is lost for good")).unwrap();
     let blocks = section.split("```sh").skip(1).map(|it| it.split("```").next().unwrap());
@@ -77,7 +77,7 @@ async fn follow_the_runbook(survivors: [&str; 5], lost: [&str; 5]) {
     }
     let hold = json!({"buyer": "ann", "seats": [0], "ttl_ms": 5000});
     call(&here, "seatmap", &hall, "hold", hold).await;
-    let [export, init, import] = runbook_steps();
+    let [export, init, import, resume] = runbook_steps();
     let remarks = shell(desk.path(), export).await.remarks();
     assert!(remarks.contains("PARTIAL") && remarks.contains(away), "{remarks}");
     old.stop_dev(Signal::TERM);
@@ -89,6 +89,7 @@ async fn follow_the_runbook(survivors: [&str; 5], lost: [&str; 5]) {
     fresh.until_healthy(&NYC).await;
     let not_restored = shell(desk.path(), import).await.ok();
     assert!(not_restored.lines().all(|line| line.contains(&deleted)), "{not_restored}");
+    shell(desk.path(), resume).await.ok();
 
     let client = fresh.client(NYC[0]);
     for id in &ids {

@@ -37,6 +37,7 @@ mod payment_links;
 mod recover_without;
 mod recovery;
 mod restore_outcomes;
+mod resume;
 mod security;
 mod seeing_data;
 mod seeing_in;

@@ -41,6 +41,7 @@ async fn an_id_that_is_in_use_keeps_the_whole_file_out_by_name_until_it_is_delet
     new.roost(&["import", &file, "--dry-run"]).await.ok();
     assert_eq!(both().await, json!([null, null]));
     new.roost(&["import", &file]).await.ok();
+    new.resume().await;
     assert_eq!(both().await, json!(["exported", "exported"]));
 
     let other_cut = new.roost(&["import", &export(&old, "second").await]).await.error();
@@ -60,7 +61,7 @@ async fn of_two_exports_that_are_imported_at_once_at_most_one_comes_in() {
     let (first, second) = tokio::join!(import(&files[0]), import(&files[1]));
     assert!(!(first && second));
     for (id, is_in) in [("first", first), ("second", second)] {
-        assert_eq!(get(&new.client("nyc1-0"), id).await == 1, is_in, "{id}");
+        assert_eq!(new.stored(id).await == 1, is_in, "{id}");
     }
 }
 
@@ -78,6 +79,7 @@ async fn a_keyed_write_of_an_object_that_was_deleted_applies_once_across_a_resto
     append(&old).await;
     old.client("nyc1-0").object("log", "l").delete().await.unwrap();
     new.roost(&["import", &export(&old, "file").await]).await.ok();
+    new.resume().await;
     append(&new).await;
     assert_eq!(read::<u64>(&new.client("nyc1-0"), "log", "l", "length").await, 0);
     assert_eq!(new.roost(&["list", "--json"]).await.json(), json!([]));
@@ -93,6 +95,7 @@ async fn a_floor_that_is_a_moment_ahead_does_not_put_versions_days_ahead() {
     let floor = micros_in(Duration::from_secs(2));
     rewrite(&file, |header, _| header["version_floor"] = floor.into());
     new.roost(&["import", &file]).await.ok();
+    new.resume().await;
     let reply = new.client("nyc1-0").object("register", "r").read::<u64>("get", &()).await;
     assert!((floor..micros_in(Duration::from_secs(60))).contains(&reply.unwrap().version));
 }
@@ -109,6 +112,7 @@ async fn a_file_from_after_the_clusters_time_never_puts_versions_days_ahead() {
     assert_eq!(get(&new.client("nyc1-0"), "r").await, json!(null));
 
     new.roost(&["import", &file, "--clocks-are-right"]).await.ok();
+    new.resume().await;
     let reply = new.client("nyc1-0").object("register", "r").read::<u64>("get", &()).await;
     let soon = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
     assert!(u128::from(reply.unwrap().version) < soon.as_micros());
@@ -243,6 +247,7 @@ async fn a_file_for_each_class_restores_data_and_chosen_timers_but_no_other_work
         }
         assert!(!hall_has_started(&new).await);
         new.roost(&["import", &file, "--timers", timers]).await.ok();
+        new.resume().await;
     }
     let order = new.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
     assert_eq!(
@@ -262,6 +267,7 @@ async fn an_earlier_releases_file_of_one_class_starts_work_only_if_it_is_said_to
     let error = new.roost(&["import", &file]).await.error();
     assert!(error.contains("nothing was imported") && error.contains("--all-classes"), "{error}");
     new.roost(&["import", &file, "--all-classes"]).await.ok();
+    new.resume().await;
     let order = new.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
     assert_eq!(order["has_work"], true);
 }

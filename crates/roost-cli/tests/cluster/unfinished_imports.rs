@@ -1,6 +1,7 @@
 //! No export is imported in the place of one whose import was stopped or left objects out, unless the operator says so.
 
 use std::process::Stdio;
+use std::time::UNIX_EPOCH;
 
 use roost_client::{Client, Method};
 use roost_config::ClusterConfig;
@@ -9,7 +10,7 @@ use serde_json::{Value, json};
 use crate::backup::sealed;
 use crate::harness::{Cluster, ROOST, get, put, until};
 
-/// Leaves the ledger as a run of release 0.3.0 does that found the cluster fresh and was killed at once.
+/// Leaves the ledger as a run does that found the cluster fresh and was killed at once.
 /// So a fault that follows meets the next run as it sends objects, and not as it looks for ones in use.
 pub async fn begin_import(admin: &Client, file: &str) {
     let text = std::fs::read_to_string(file).unwrap();
@@ -20,14 +21,18 @@ pub async fn begin_import(admin: &Client, file: &str) {
     let id = u64::from_be_bytes(*digest.as_ref().first_chunk().unwrap());
     let class = &header["only_class"];
     let file = json!({"id": id, "began": began, "tenants": ["default"], "only_class": class});
-    let change = json!({"begin_import": file});
-    until("no node's own change overtakes it", async || {
-        let config: ClusterConfig =
-            admin.request(Method::GET, "/v1/admin/charter/agreed", &()).await.unwrap();
-        let proposal = json!({"after": config.change_count(), "amendment": change});
-        admin.request::<()>(Method::PUT, "/v1/admin/amendments", &proposal).await.ok()
-    })
-    .await;
+    let since = humantime::parse_rfc3339(began).unwrap().duration_since(UNIX_EPOCH).unwrap();
+    let stage = json!({"stage": "shut", "since": since.as_millis() as u64});
+    let shut = json!({"map": {"Restore": {"tenant": "default", "stage": stage}}});
+    for change in [shut, json!({"begin_import": file})] {
+        until("no node's own change overtakes it", async || {
+            let config: ClusterConfig =
+                admin.request(Method::GET, "/v1/admin/charter/agreed", &()).await.unwrap();
+            let proposal = json!({"after": config.change_count(), "amendment": change});
+            admin.request::<()>(Method::PUT, "/v1/admin/amendments", &proposal).await.ok()
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
@@ -52,14 +57,20 @@ async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
     import.args(["import", &newer, "--url", &new.node("lon1-0").url]).stderr(Stdio::null());
     let mut import = import.kill_on_drop(true).spawn().unwrap();
     let client = new.client("lon2-0");
-    until("an object is in", async || (get(&client, "late@lon2").await == 1).then_some(())).await;
+    until("an object is in", async || {
+        let path = "/v1/admin/objects/register/late@lon2";
+        let report: Value = client.request(Method::GET, path, &()).await.unwrap();
+        (report["result"]["exists"] == true).then_some(())
+    })
+    .await;
     import.kill().await.unwrap();
     new.roost(&["fault", "heal"]).await.ok();
 
     let error = new.roost(&["import", &older]).await.error();
     assert!(error.contains("nothing was imported") && error.contains("not ended"), "{error}");
-    assert_ne!(get(&client, "r@lon1").await, "older");
+    assert_ne!(new.stored("r@lon1").await, "older");
     new.roost(&["import", &unrelated]).await.ok();
+    assert!(new.roost(&["resume"]).await.error().contains("--accept unfinished-import"));
 
     // Its last request may have got through after the healing.
     for id in ["r@lon1", "late@lon2"] {
@@ -74,6 +85,7 @@ async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
         None
     })
     .await;
+    new.resume().await;
     assert_eq!(get(&client, "r@lon1").await, "older");
     new.roost(&["import", &older]).await.ok();
 }
@@ -94,15 +106,15 @@ async fn so_is_it_beside_those_of_an_import_that_left_others_out() {
     let lines = Vec::from_iter(export.lines());
     std::fs::write(&newer, sealed(lines[0], &lines[1..lines.len() - 1])).unwrap();
 
-    let client = new.client("nyc1-0");
+    let client = new.admin("nyc1-0").await;
     new.roost(&["import", &newer]).await.error();
-    assert_eq!(get(&client, "late").await, 1);
+    assert_eq!(new.stored("late").await, 1);
     let error = new.roost(&["import", &older]).await.error();
     assert!(
         error.contains("nothing was imported") && error.contains("left objects out"),
         "{error}"
     );
-    assert!(get(&client, "early").await.is_null());
+    assert!(new.stored("early").await.is_null());
     let abandon = ["import", &older, "--abandon-unfinished"];
     assert!(new.roost(&abandon).await.error().contains("register/late"));
     client.object("register", "late").delete().await.unwrap();

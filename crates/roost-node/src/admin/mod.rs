@@ -13,6 +13,7 @@ pub mod data;
 pub mod failed;
 mod fences;
 mod reach;
+pub mod reconciling;
 pub mod releases;
 mod succession;
 
@@ -131,6 +132,12 @@ pub(crate) async fn serve(
         }
         "/v1/admin/put-back" if methods.take(Method::PUT) => {
             backup::put_back(node, parse(body)?).await?
+        }
+        "/v1/admin/reconciling/plan" if methods.take(Method::PUT) => {
+            json(&reconciling::plan(node, &parse::<String>(body)?)?)
+        }
+        "/v1/admin/reconciling/call" if methods.take(Method::PUT) => {
+            json(&reconciling::call(node, parse(body)?).await?)
         }
         "/v1/admin/charter" if methods.take(Method::GET) => charter(node).await,
         "/v1/admin/charter/agreed" if methods.take(Method::GET) => {

@@ -73,6 +73,9 @@ pub fn run_effect(node: &Control, effect: EffectRun) {
     // takes its ticket, since the core counts an error only from the latest run.
     let latest = LatestRun { ticket, next_run_at: effect.next_run_at };
     if !exec.build.is_admitted()
+        // The core may have logged the run by an older map. It will try again.
+        || exec.lags_behind_import()
+        || exec.map().holds_effects(work.tenant())
         || exec.tenant.effects_running.lock().insert(id.clone(), latest).is_some()
     {
         return;

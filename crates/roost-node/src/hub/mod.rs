@@ -12,9 +12,10 @@ mod room;
 pub mod trace;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use roost_config::NodeFolder;
+use roost_config::{ClusterConfig, NodeFolder};
 use roost_core::Node;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
@@ -35,6 +36,8 @@ pub type Hub = Room<HubState>;
 pub struct HubState {
     folder: NodeFolder,
     is_open: bool,
+    /// How many changes the configuration must have to know of every import that a peer has told of.
+    heard_shutting: AtomicUsize,
     pub core: Mutex<Node>,
     pub views: Arc<PublishedViews>,
     pub inbox: Arc<Inbox>,
@@ -48,6 +51,7 @@ impl Hub {
         Self::new(HubState {
             is_open: folder.config().mode.is_open(),
             folder,
+            heard_shutting: AtomicUsize::new(0),
             views: Arc::clone(core.snapshots().views()),
             core: Mutex::new(core),
             inbox,
@@ -72,6 +76,17 @@ impl Hub {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         Arc::clone(&self.folder.glance().map)
+    }
+
+    /// A peer's news comes ahead of the restored objects, but takes a while to be saved.
+    pub fn hear_of_imports(&self, news: &[u8]) {
+        let changes = ClusterConfig::changes_to_last_shutting(news).unwrap_or(0);
+        self.heard_shutting.fetch_max(changes, Ordering::AcqRel);
+    }
+
+    /// Whether a tenant that seems open here may have been shut. Read the map after this.
+    pub fn lags_behind_import(&self) -> bool {
+        self.heard_shutting.load(Ordering::Acquire) > self.folder.glance().change_count()
     }
 
     /// Calls an object with this node as the gateway. No token or limit is checked. The request is

@@ -8,6 +8,7 @@ use roost_api::limits;
 use roost_api::limits::RESTORE_GAP;
 use roost_api::runtime::Failure;
 use roost_storage::Patch;
+use roost_types::cluster::Restored;
 use roost_types::codec;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::time::Timestamp;
@@ -229,7 +230,9 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
 pub(super) fn begin_life(txn: &mut Txn<'_>, object: &Object) {
     if let Some(earlier) = txn.read(&object.space, LIVES_ROW) {
         let name = xxh3_64(&codec::encode(&(txn.cx.incarnation, object.header.version)));
-        let lives = lives::followed_by(earlier, name);
+        let (map, tenant) = (&txn.cx.map, object.key.tenant());
+        let is_shut = matches!(map.restored(tenant), Some(Restored::Shut { .. }));
+        let lives = lives::followed_by(earlier, name, !is_shut && map.wire_8_in_force());
         txn.write(&object.space, Patch::default().with(LIVES_ROW.into(), &lives));
     }
 }

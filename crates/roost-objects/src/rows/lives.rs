@@ -14,6 +14,8 @@ use super::layout::{LIVES_ROW, RowsExt};
 
 /// The top bits of each name that an import draws. One in a million of release 0.3's has them by chance.
 const MARK: u64 = 0xe1f04;
+/// In their place, if the object's tenant was in service.
+const PUT_BACK_MARK: u64 = 0xe1f05;
 const DRAWN_BITS: u32 = 44;
 
 /// Oldest first.
@@ -28,12 +30,21 @@ pub fn of(space: &impl Rows, cluster: ClusterId) -> Lives {
     space.read(LIVES_ROW).unwrap_or_else(|| vec![cluster.0])
 }
 
-pub fn followed_by(mut lives: Lives, next: u64) -> Lives {
+pub fn followed_by(mut lives: Lives, next: u64, is_put_back: bool) -> Lives {
+    let mark = if is_put_back { PUT_BACK_MARK } else { MARK };
     lives.drain(..lives.len().saturating_sub(EARLIER_LIVES));
-    lives.push((MARK << DRAWN_BITS) | (next % (1 << DRAWN_BITS)));
+    lives.push((mark << DRAWN_BITS) | (next % (1 << DRAWN_BITS)));
     lives
 }
 
 pub fn is_restored_since_0_4(lives: &[u64]) -> bool {
-    matches!(lives, [_, .., present] if present >> DRAWN_BITS == MARK)
+    matches!(present_mark(lives), Some(MARK | PUT_BACK_MARK))
+}
+
+pub fn is_put_back(lives: &[u64]) -> bool {
+    present_mark(lives) == Some(PUT_BACK_MARK)
+}
+
+fn present_mark(lives: &[u64]) -> Option<u64> {
+    lives.get(1..)?.last().map(|present| present >> DRAWN_BITS)
 }

@@ -49,6 +49,10 @@ impl Rows for TurnRows {
         lives::is_restored_since_0_4(&lives::of(&self.rows.0, self.cluster))
     }
 
+    fn is_put_back(&self) -> bool {
+        lives::is_put_back(&lives::of(&self.rows.0, self.cluster))
+    }
+
     fn restored_from(&self) -> Option<u64> {
         let own = || self.rows.0.read::<Vec<FileId>>(RECEIPTS)?.pop();
         self.retired_receipt.or_else(own).map(|file| file.0)

@@ -73,6 +73,8 @@ pub struct EffectPlaces {
     /// How many [`PlaceClaim`]s there are.
     claimed: usize,
     last_full: Option<Instant>,
+    /// When the last of the effects that a restore holds is next looked at.
+    last_held_recheck: Instant,
 }
 
 fn tenant_of(object: &ObjectKey) -> u64 {
@@ -242,6 +244,13 @@ impl EffectPlaces {
     /// How long until the task of an effect that has to wait comes due again.
     pub fn recheck_after(&self) -> Duration {
         (RECHECK_PER_WAITING * self.waiting as u32).max(SOONEST_RECHECK)
+    }
+
+    /// The same for one that a restore holds. It joins no queue, where it would hold up other tenants.
+    pub fn recheck_held_after(&mut self, now: Instant) -> Duration {
+        self.last_held_recheck =
+            (self.last_held_recheck + RECHECK_PER_WAITING).max(now + SOONEST_RECHECK);
+        self.last_held_recheck - now
     }
 
     pub fn load(&self, now: Instant) -> EffectLoad {

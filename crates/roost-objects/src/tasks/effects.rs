@@ -92,6 +92,9 @@ impl Tasks<'_, '_> {
         if let Some(left) = left {
             // Its error would not count if a later run had begun.
             self.plan_next_run(object, id, &mut record, left + Duration::from_millis(1));
+        } else if self.txn.cx.map.holds_effects(object.key.tenant()) {
+            let wait = self.places.lock().recheck_held_after(now);
+            self.plan_next_run(object, id, &mut record, wait);
         } else if let Some(_claim) = EffectPlaces::claim(self.places, |it| {
             it.is_open() || it.has_spare_for(&object.key, &record.effect.name)
         }) {

@@ -32,6 +32,7 @@ async fn a_class_that_was_rolled_back_or_retired_is_still_the_apps_after_each_re
         cluster.run(&["export", &file]).await.unwrap();
         std::mem::replace(&mut cluster, next).stop().await;
         cluster.run(&["import", &file]).await.unwrap();
+        cluster.resume().await;
         assert_eq!(status(add_hat(&cluster).await), 404);
     }
     cluster.deploy(&with_both, &[]).await.unwrap();

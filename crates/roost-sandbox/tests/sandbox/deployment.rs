@@ -166,6 +166,11 @@ impl Cluster {
         outcome(roost().args(line).arg("--dir").arg(self.folder.path())).await
     }
 
+    /// Opens the tenant that an import has shut, whatever effects its app has.
+    pub async fn resume(&self) {
+        self.run(&["resume", "--accept-repeats"]).await.unwrap();
+    }
+
     /// The command as the bearer of a token runs it, with none of the operator's keys.
     pub fn command_of(&self, bearer: &Target, line: &[&str]) -> Command {
         let mut command = roost();

@@ -242,6 +242,7 @@ async fn an_export_brings_its_release_to_a_fresh_cluster() {
     old.stop().await;
 
     new.run(&["import", &file]).await.unwrap();
+    new.resume().await;
     assert_eq!(add(&new.client, "gas").await, (7, 2));
     new.run(&["import", &file, "--only", "meter/gas", "--replace"]).await.unwrap();
     assert_eq!(get(&new.client, "gas").await, (7, 1));
@@ -263,6 +264,7 @@ async fn a_continuous_backup_restores_a_deployed_object_and_brings_its_release()
     old.stop().await;
 
     new.run(&["import", &file]).await.unwrap();
+    new.resume().await;
     assert_eq!(add(&new.client, "oil").await, (7, 3));
     new.stop().await;
 }

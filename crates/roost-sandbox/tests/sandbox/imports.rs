@@ -47,6 +47,7 @@ async fn an_import_and_its_dry_run_fail_until_every_app_can_be_deployed() {
     new.run(&["import", &file, "--dry-run"]).await.unwrap();
     assert!(!has_wallets().await);
     new.run(&["import", &file]).await.unwrap();
+    new.run(&["resume", "--tenant", "default"]).await.unwrap();
     assert!(has_wallets().await);
     assert_eq!(register.call::<u64>("add", &()).await.unwrap().result, 1);
     new.stop().await;
@@ -62,6 +63,7 @@ async fn the_app_of_a_removed_tenant_with_no_objects_is_not_imported() {
     old.run(&["export", &file]).await.unwrap();
     old.stop().await;
     new.run(&["import", &file]).await.unwrap();
+    new.resume().await;
     assert!(!new.run(&["export", "-"]).await.unwrap().contains("wallet"));
     new.stop().await;
 }
@@ -97,6 +99,7 @@ async fn a_partial_restore_brings_a_release_that_the_store_has_and_otherwise_fai
     let error = new.run(&["import", &without, "--accept-loss"]).await.unwrap_err();
     assert!(error.contains("Deploy it first"), "{error}");
     new.run(&["import", &with, "--accept-loss"]).await.unwrap();
+    new.resume().await;
     assert_eq!(new.client.object("wallet", "w").call::<u64>("add", &()).await.unwrap().result, 1);
     new.stop().await;
 }

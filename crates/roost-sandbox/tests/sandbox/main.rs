@@ -15,6 +15,7 @@ mod imports;
 mod loose_ends;
 mod parity;
 mod repeats;
+mod resume;
 mod route_terms;
 mod rust_seats;
 mod secrets;

@@ -48,6 +48,7 @@ async fn a_shorter_span_leaves_an_object_what_it_was_given_since_its_last_write(
     let file = restored.path("export").display().to_string();
     cluster.run(&["export", &file]).await.unwrap();
     restored.run(&["import", &file]).await.unwrap();
+    restored.resume().await;
 
     for (cluster, which) in [(cluster, "first"), (restored, "restored")] {
         cluster.skip_two_hours().await;
@@ -73,6 +74,7 @@ async fn an_import_leaves_the_objects_of_a_trial_its_longer_span() {
     let file = restored.path("export").display().to_string();
     cluster.run(&["export", &file]).await.unwrap();
     restored.run(&["import", &file]).await.unwrap();
+    restored.resume().await;
 
     let mut left = Vec::new();
     for cluster in [cluster, restored] {
@@ -101,6 +103,7 @@ async fn an_import_under_a_release_with_a_shorter_span_leaves_an_object_its_own(
         let file = restored.path("export").display().to_string();
         cluster.run(&[&["export", &file], filter].concat()).await.unwrap();
         restored.run(&["import", &file]).await.unwrap();
+        restored.resume().await;
         fill(&restored, "late").await;
         restored.skip_two_hours().await;
         until("the late one has had its hour", async || !is_full(&restored, "late").await).await;
@@ -152,6 +155,7 @@ async fn an_import_brings_no_object_while_a_running_node_lacks_its_spans() {
     assert!(refusal.contains("could expire") && refusal.contains("nothing was"), "{refusal}");
     std::fs::remove_dir(&charter).unwrap();
     restored.run(&["import", &file]).await.unwrap();
+    restored.resume().await;
     assert!(is_full(&restored, "early").await);
     restored.stop().await;
 }
@@ -178,6 +182,7 @@ async fn known_bug_a_file_of_one_class_from_0_3_0_leaves_an_object_its_span() {
     let sha256 = String::from_iter(digest.as_ref().iter().map(|byte| format!("{byte:02x}")));
     std::fs::write(&file, format!("{lines}{}\n", json!({"objects": 1, "sha256": sha256}))).unwrap();
     restored.run(&["import", &file]).await.unwrap();
+    restored.resume().await;
     fill(&restored, "late").await;
     restored.skip_two_hours().await;
     until("the late one has had its hour", async || !is_full(&restored, "late").await).await;

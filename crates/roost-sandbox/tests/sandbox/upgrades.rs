@@ -49,6 +49,7 @@ async fn an_argument_that_came_back_is_waited_for_after_an_upgrade_and_after_an_
     let (file, restored) = (export(&cluster).await, Cluster::start(&[]).await);
     restored.deploy(&with, &[]).await.unwrap();
     restored.run(&["import", &file]).await.unwrap();
+    restored.resume().await;
     let said = restored.deploy(&without, &[]).await.unwrap();
     assert!(said.contains(ARGUMENT), "the file's retirement counts here: {said}");
     restored.stop().await;
@@ -137,6 +138,7 @@ async fn an_import_must_retire_an_optional_member_that_a_higher_schema_lacks() {
     let refusal = second.run(&["import", &file]).await.unwrap_err();
     assert!(refusal.contains("without `hall.sold.note`"), "{refusal}");
     second.run(&["import", &file, "--retire", "hall.sold.note"]).await.unwrap();
+    second.resume().await;
     first.stop().await;
     second.stop().await;
 }

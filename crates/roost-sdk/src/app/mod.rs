@@ -231,6 +231,16 @@ impl App {
         self.effects.attempt(name, key, args, is_awaited)
     }
 
+    /// `None` if there is no such method.
+    pub fn argument_names(&self, class: &str, method: &str) -> Option<Vec<String>> {
+        let (_, method) = self.find(class, method).ok()?;
+        Some((method.arguments)().iter().map(|it| it.name.into()).collect())
+    }
+
+    pub fn effect_names(&self) -> impl Iterator<Item = &str> {
+        self.effect_types.keys().copied()
+    }
+
     pub fn has_effect(&self, name: &str) -> bool {
         self.effect_types.contains_key(name)
     }

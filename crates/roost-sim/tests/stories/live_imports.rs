@@ -6,11 +6,10 @@ use serde_json::json;
 
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    assert_held, await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order,
-    restore, resume_payments, seats_and_charges,
+    await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order, restore,
+    seats_and_charges,
 };
 use crate::restart_in_turn;
-use crate::restored_shops::Way;
 
 fn delete_order(sim: &mut Sim) {
     answer(sim, sim.node("nyc4"), plain_request(&order(), Operation::Delete)).result.unwrap();
@@ -44,17 +43,16 @@ fn an_order_is_sold_though_a_file_that_has_it_is_imported_as_it_pays() {
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
-// In a restored hall it pays in several slow steps. If its id was restored too and then deleted, the
-// receipt is with the registrar when the order starts.
+// If its id was restored too and then deleted, the receipt is with the registrar when the order starts.
 #[test]
 fn an_order_is_sold_though_other_objects_are_imported_as_it_pays() {
-    for (way, was_restored) in Way::all().flat_map(|way| [(way, false), (way, true)]) {
-        let mut sim = way.open_sale(1);
+    for was_restored in [false, true] {
+        let mut sim = open_sale();
         if was_restored {
             check_out_too_slowly(&mut sim);
         }
         let backup = sim.export();
-        let mut sim = way.restore(sim, &backup);
+        let mut sim = restore(sim, &backup);
         delete_order(&mut sim);
         sim.run_for(secs(1200));
 
@@ -130,6 +128,37 @@ fn a_restored_hall_sells_nothing_on_a_lock_from_before_the_export() {
     hold(&mut sim);
 }
 
+fn order_anew(sim: &mut Sim) {
+    delete_order(sim);
+    sim.expect_another_order(order().id());
+    let start = json!({"sale": "gig", "seats": [0], "card": "visa"});
+    write(sim, sim.node("nyc4"), &order(), "start", start);
+}
+
+#[track_caller]
+fn assert_hall_is_closed(sim: &mut Sim) {
+    sim.run_for(secs(5));
+    let status = read(sim, sim.node("nyc4"), &order(), "status", json!({}));
+    assert_eq!(status, json!({"stage": "failed", "reason": "hall_closed"}));
+}
+
+// The hall's books have the payment, and not that it bought the seat.
+#[test]
+fn a_hall_that_is_put_back_to_the_middle_of_a_sale_takes_no_card_and_refunds_nothing() {
+    let mut sim = open_sale();
+    begin_slow_payment(&mut sim);
+    let locked = sim.export();
+    await_stage(&mut sim, &["sold"]);
+    sim.put_back(&locked, &hall(), Some(TimerChoice::Then)).unwrap();
+    sim.run_for(secs(130));
+    hold(&mut sim);
+    for _ in 0..2 {
+        order_anew(&mut sim);
+        assert_hall_is_closed(&mut sim);
+    }
+    assert_eq!(sim.payments().standing_charges(order().id()), 1);
+}
+
 // The file has the hall with the order's lock. The order is sold, or is still paying.
 #[test]
 fn a_hall_that_is_put_back_gives_no_seat_away_and_names_no_payment_twice() {
@@ -145,13 +174,26 @@ fn a_hall_that_is_put_back_gives_no_seat_away_and_names_no_payment_twice() {
         assert_eq!(seats_and_charges(&mut sim), (json!(0), usize::from(is_sold_first)));
 
         sim.put_back(&unlocked, &hall(), Some(TimerChoice::Then)).unwrap();
-        delete_order(&mut sim);
-        sim.expect_another_order(order().id());
-        let (gateway, start) =
-            (sim.node("nyc4"), json!({"sale": "gig", "seats": [0], "card": "visa"}));
-        write(&mut sim, gateway, &order(), "start", start);
-        assert_held(&mut sim, "charges_unlisted");
-        resume_payments(&mut sim);
+        order_anew(&mut sim);
+        assert_hall_is_closed(&mut sim);
+        if is_sold_first {
+            // The hall has forgotten a sale, so no order gets past its audit.
+            order_anew(&mut sim);
+            assert_hall_is_closed(&mut sim);
+            let (gateway, audit) = (sim.node("nyc4"), object_key("payment_audit", "gig"));
+            let status = read(&mut sim, gateway, &audit, "status", json!({}));
+            assert_eq!(status, json!({"stage": "unsure", "sales": ["gig"]}));
+            assert_eq!(sim.payments().standing_charges(order().id()), 1);
+            write(
+                &mut sim,
+                gateway,
+                &audit,
+                "start",
+                json!({"since_ms": 0, "lost_sales": ["gig"]}),
+            );
+            write(&mut sim, gateway, &hall(), "reopen", json!({}));
+        }
+        order_anew(&mut sim);
         assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
     }
 }

@@ -2,21 +2,14 @@
 
 use roost_core::ids::ObjectKey;
 use roost_core::request::{Operation, TimerChoice};
-use roost_sim::{Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Hazards, Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::{Value, json};
 
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    admit_and_hold, assert_held, await_stage, check_out, hall, hold, open_sale, order, restore,
-    resume_payments, seats_and_charges,
+    admit_and_hold, await_stage, check_out, hall, hold, open_sale, open_sale_of, order, restore,
+    restore_shut, seats_and_charges,
 };
-use crate::restored_shops::Way;
-
-fn sale_with_listing() -> Sim {
-    let mut sim = open_sale();
-    sim.let_charges_be_listed(true);
-    sim
-}
 
 fn buy(sim: &mut Sim) {
     check_out(sim);
@@ -49,14 +42,14 @@ fn audit(sim: &mut Sim, tenant: &str) -> usize {
 
 /// An empty cluster, whose payment server has the charge of a seat that another cluster has sold.
 fn second_shop() -> Sim {
-    let mut first = sale_with_listing();
+    let mut first = open_sale();
     buy(&mut first);
     first.into_successor(&metros(&[5]), secs(5))
 }
 
 #[test]
 fn a_checkout_is_paid_for_once_if_an_older_export_follows_a_restore() {
-    let mut sim = sale_with_listing();
+    let mut sim = open_sale();
     let (monday, tuesday) = (sim.export(), sim.export());
     for backup in [tuesday, monday] {
         buy(&mut sim);
@@ -67,22 +60,23 @@ fn a_checkout_is_paid_for_once_if_an_older_export_follows_a_restore() {
 }
 
 #[test]
-fn an_audit_refunds_a_buyer_who_never_returns_but_none_of_another_tenant() {
-    let mut sim = sale_with_listing();
+fn resuming_refunds_a_buyer_who_never_returns_and_another_tenants_audit_does_not() {
+    let mut sim = open_sale();
     let backup = sim.export();
     buy(&mut sim);
     assert_eq!(audit(&mut sim, "default"), 0);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_shut(sim, &backup);
     assert_eq!(audit(&mut sim, "def"), 0);
-    assert_eq!(audit(&mut sim, "default"), 1);
+    assert_eq!(sim.payments().standing_charges(order().id()), 1);
+    sim.resume_tenant("default", json!({})).unwrap();
     assert_eq!(sim.payments().standing_charges(order().id()), 0);
 }
 
 // Last week's show had the same ids, and Ada had the same seat.
 #[test]
 fn no_audit_refunds_a_sale_of_a_hall_that_was_deleted_before_the_export() {
-    let mut sim = sale_with_listing();
+    let mut sim = open_sale();
     buy(&mut sim);
     delete(&mut sim, &order());
     delete(&mut sim, &hall());
@@ -101,7 +95,7 @@ fn no_audit_refunds_a_sale_of_a_hall_that_was_deleted_before_the_export() {
 
 #[test]
 fn no_audit_refunds_a_sale_of_a_hall_whose_ledger_is_gone() {
-    let mut sim = sale_with_listing();
+    let mut sim = open_sale();
     buy(&mut sim);
     sim.run_for(secs(5));
     delete(&mut sim, &object_key("payment_ledger", hall().id()));
@@ -127,103 +121,107 @@ fn the_charges_of_a_hall_that_was_made_after_the_export_are_refunded_once_it_is_
     assert_eq!(audit_with(&mut sim, "default", start("gig")), (json!({"stage": "done"}), 1));
 }
 
-// Nothing tells it from an order that is sent again to a hall that was made after the export.
-#[test]
-fn an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone() {
-    let mut sim = second_shop();
-    let own_file = sim.export();
-    let mut sim = restore(sim, &own_file);
+#[track_caller]
+fn assert_stays_shut(sim: &mut Sim, args: Value, code: &str) {
+    assert_eq!(sim.resume_tenant("default", args).unwrap_err().refusal(), Some(code));
+    assert!(sim.map().refuses_clients("default"));
+}
+
+/// Sells the order, and restores a file from before its hall was made.
+fn sell_and_lose_the_hall() -> Sim {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let backup = sim.export();
     admit_and_hold(&mut sim);
+    buy(&mut sim);
+    restore_shut(sim, &backup)
+}
+
+// Nothing tells that hall from another shop's.
+#[test]
+fn a_hall_that_was_made_after_the_export_keeps_the_shop_shut_until_it_is_named_or_accepted() {
+    for (args, charges) in [(json!({"lost_sales": ["gig"]}), 1), (json!({"accept": ["unsure"]}), 2)]
+    {
+        let mut sim = sell_and_lose_the_hall();
+        assert_stays_shut(&mut sim, json!({"lost_sales": ["opera"]}), "unsure");
+        sim.resume_tenant("default", args).unwrap();
+        admit_and_hold(&mut sim);
+        check_out(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), charges));
+    }
+}
+
+fn restored_beside_a_lost_charge() -> Sim {
+    let mut sim = open_sale();
+    let backup = sim.export();
+    buy(&mut sim);
+    restore_shut(sim, &backup)
+}
+
+#[test]
+fn a_shop_stays_shut_while_its_payment_server_cannot_list_or_is_down() {
+    let mut sim = restored_beside_a_lost_charge();
+    sim.let_charges_be_listed(false);
+    assert_stays_shut(&mut sim, json!({}), "unlisted");
     sim.let_charges_be_listed(true);
+    sim.set_hazards(Hazards { failed_effect: 1.0, ..Hazards::default() });
+    assert_stays_shut(&mut sim, json!({}), "unlisted");
+    sim.heal();
+    sim.resume_tenant("default", json!({})).unwrap();
     check_out(&mut sim);
-    assert_held(&mut sim, "charged_elsewhere");
-    resume_payments(&mut sim);
-    sim.run_for(secs(120));
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}
+
+// The operator says that the lost charges have been refunded, and no file or list shows otherwise.
+#[test]
+fn assumed_an_operators_false_word_that_unlisted_charges_are_refunded_leaves_them_standing() {
+    let mut sim = restored_beside_a_lost_charge();
+    sim.let_charges_be_listed(false);
+    sim.resume_tenant("default", json!({"accept": ["unlisted"]})).unwrap();
+    check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 2));
 }
 
 #[test]
-fn a_held_order_stays_held_across_a_restore_and_while_the_list_is_away() {
-    let mut sim = second_shop();
-    let own_file = sim.export();
-    let mut sim = restore(sim, &own_file);
-    check_out(&mut sim);
-    assert_held(&mut sim, "charged_elsewhere");
-    let with_order = sim.export();
-    let mut sim = restore(sim, &with_order);
-    assert_held(&mut sim, "charged_elsewhere");
-    sim.let_charges_be_listed(false);
-    assert_held(&mut sim, "charges_unlisted");
-
-    sim.let_charges_be_listed(true);
-    audit_with(&mut sim, "default", json!({"since_ms": 0, "lost_sales": ["gig"]}));
-    assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
-    let checkouts = sim.export().objects.into_keys().filter(|it| it.class() == "checkout");
-    assert_eq!(Vec::from_iter(checkouts), [order()]);
-}
-
-fn sell_to_bo(sim: &mut Sim, seat: u64) {
-    let (gateway, queue) = (sim.node("nyc4"), object_key("queue", "gig"));
-    write(sim, gateway, &queue, "join", json!({"buyer": "bo"}));
-    write(sim, gateway, &queue, "admit", json!({"count": 1}));
-    write(sim, gateway, &hall(), "hold", json!({"buyer": "bo", "seats": [seat], "ttl_ms": 60_000}));
-    let start = json!({"sale": "gig", "seats": [seat], "card": "visa"});
-    write(sim, gateway, &object_key("checkout", "bo~1"), "start", start);
-    sim.run_for(secs(90));
-    assert_eq!(sim.payments().standing_charges("bo~1"), 1);
-}
-
-#[test]
-fn a_trial_purchase_in_a_restored_copy_refunds_no_other_order_of_its_original() {
-    let mut sim = Way::Listed.open_sale(2);
-    let backup = sim.export();
-    buy(&mut sim);
-    let mut copy = Way::Listed.restore(sim, &backup);
-    sell_to_bo(&mut copy, 1);
-    assert_eq!(copy.payments().standing_charges(order().id()), 1);
-}
-
-// The original hears nothing of its copy, so its seat stays sold.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_copy_that_sells_beside_its_original_refunds_none_of_the_originals_sales() {
-    let mut original = sale_with_listing();
+fn a_rehearsal_beside_its_original_takes_an_order_and_refunds_none_of_the_originals_sales() {
+    let mut original = open_sale();
     let backup = original.export();
     buy(&mut original);
-    let charge = original.payments().charged.first().unwrap().clone();
-    let mut copy = restore(original, &backup);
+    let mut copy = original.into_successor(&metros(&[5]), secs(5));
+    let requests = copy.payments().requests;
+    copy.import_rehearsal(&backup);
     check_out(&mut copy);
-    copy.run_for(secs(10));
-    assert!(!copy.payments().refunded.contains(&charge), "KNOWN BUG: a sold seat is refunded");
+    copy.run_for(secs(700));
+    await_stage(&mut copy, &["paying"]);
+    assert_eq!(copy.payments().requests, requests);
 }
 
-// To this cluster, a charge that a live original has taken since the export looks the same.
+// As in a partial export, whose order was in the lost metro.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_buyer_who_never_returns_is_refunded_though_nobody_starts_an_audit() {
-    let mut sim = sale_with_listing();
-    let backup = sim.export();
-    buy(&mut sim);
-    let mut sim = restore(sim, &backup);
-    sim.run_for(secs(700));
-    let standing = sim.payments().standing_charges(order().id());
-    assert!(standing == 0, "KNOWN BUG: the charge of a lost order stands");
+fn a_charge_that_the_hall_knows_is_refunded_if_the_file_lacks_its_order() {
+    let mut sim = open_sale();
+    sim.set_hazards(Hazards { effect_time: Some(secs(2)), ..Hazards::default() });
+    check_out(&mut sim);
+    await_stage(&mut sim, &["paying"]);
+    let mut backup = sim.export();
+    backup.objects.remove(&order());
+    await_stage(&mut sim, &["sold"]);
+    assert_eq!(restore(sim, &backup).payments().standing_charges(order().id()), 0);
 }
 
 /// Nothing in Tuesday's file tells of the cluster that ran from Monday's, and refunded Ada.
 fn restored_from_a_newer_export() -> Sim {
-    let mut sim = Way::Listed.open_sale(2);
-    sim.let_charges_be_listed(true);
+    let mut sim = open_sale_of(2);
     let monday = sim.export();
     buy(&mut sim);
     let tuesday = sim.export();
-    let mut sim = restore(sim, &monday);
-    assert_eq!(audit(&mut sim, "default"), 1);
-    restore(sim, &tuesday)
+    let mut sim = restore_shut(restore(sim, &monday), &tuesday);
+    assert_stays_shut(&mut sim, json!({"accept": ["unsure", "unlisted"]}), "unpaid");
+    sim.resume_tenant("default", json!({"accept": ["unpaid"]})).unwrap();
+    sim
 }
 
 #[test]
-fn an_audit_names_the_sold_seats_whose_charge_was_refunded() {
+fn sold_seats_whose_charge_was_refunded_keep_the_shop_shut_and_are_named() {
     let mut sim = restored_from_a_newer_export();
     let unpaid = (json!({"stage": "unpaid"}), 0);
     assert_eq!(audit_with(&mut sim, "default", json!({"since_ms": 0})), unpaid);
@@ -237,17 +235,10 @@ fn an_audit_names_the_sold_seats_whose_charge_was_refunded() {
     assert_eq!(read(&mut sim, gateway, &audit, "unpaid", json!({})), json!({}));
 }
 
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded() {
-    let (seats, charges) = seats_and_charges(&mut restored_from_a_newer_export());
-    assert!(seats == charges, "KNOWN BUG: {seats} seat is sold, and {charges} charges stand");
-}
-
 // The operator mends the hall with `buy`. Ada's id is then used again, and finds the seat taken.
 #[test]
 fn an_order_that_gets_no_seats_refunds_no_sale_that_its_hall_forgot_in_a_put_back() {
-    let mut sim = sale_with_listing();
+    let mut sim = open_sale();
     let backup = sim.export();
     let mut sim = restore(sim, &backup);
     buy(&mut sim);
@@ -257,21 +248,5 @@ fn an_order_that_gets_no_seats_refunds_no_sale_that_its_hall_forgot_in_a_put_bac
     delete(&mut sim, &order());
     let start = json!({"sale": "gig", "seats": [0], "card": "visa"});
     write(&mut sim, gateway, &order(), "start", start);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-}
-
-#[test]
-fn a_restored_halls_audits_outlast_a_moment_in_which_the_server_denies_its_list() {
-    let mut sim = sale_with_listing();
-    let backup = sim.export();
-    for _ in 0..2 {
-        buy(&mut sim);
-        sim.run_for(secs(5));
-        sim = restore(sim, &backup);
-    }
-    sim.deny_lists_after(1);
-    buy(&mut sim);
-    sim.run_for(secs(5));
-    sim.let_charges_be_listed(true);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, Topology, TopologySite, Waiver};
+use super::{Restored, Slot, Topology, TopologySite, Waiver};
 use crate::codec::OLDEST_WIRE_VERSION;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
 
@@ -53,6 +53,9 @@ pub struct ClusterMap {
     /// The first wide shards were the first to hold their slots. Never changes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) was_founded_wide: bool,
+    /// By tenant.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) restored: BTreeMap<String, Restored>,
 }
 
 /// For some shards, an entry that is known to be committed. No log that ends before it may lead.

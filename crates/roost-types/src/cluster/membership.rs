@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::paths;
 use super::topology::MAX_SITES;
 use super::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
-use super::{Slot, Topology, TopologyError, TopologySite};
+use super::{Restored, Slot, Topology, TopologyError, TopologySite};
 use crate::codec::WIRE_VERSION;
 use crate::ids::{NodeId, ShardId, SiteId};
 
@@ -47,6 +47,8 @@ pub enum MapChange {
     AddWideShards(Vec<Vec<NodeId>>),
     /// Makes a wide shard a registrar, once it is founded.
     EnlistWideShard(ShardId),
+    /// Takes a restored tenant to its next stage. `None` opens it. From wire version 8 on.
+    Restore { tenant: String, stage: Option<Restored> },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +67,8 @@ pub enum MembershipError {
     TooManyAbsent,
     #[error("{0} has no shards that are sure to be empty")]
     NothingToVoid(String),
+    #[error("another import or `roost resume` has changed the tenant `{0}` meanwhile")]
+    RestoreOvertaken(String),
 }
 
 impl ClusterMap {
@@ -90,6 +94,7 @@ impl ClusterMap {
             wide_shards: Vec::new(),
             wide_doublings: 0,
             was_founded_wide: false,
+            restored: BTreeMap::new(),
         };
         for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
             map.push_site(site, rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect());
@@ -121,6 +126,7 @@ impl ClusterMap {
             MapChange::Refound { node, absent } => self.refound(*node, absent)?,
             MapChange::AddWideShards(plan) => self.add_wide_shards(plan)?,
             &MapChange::EnlistWideShard(shard) => self.enlist_wide_shard(shard)?,
+            MapChange::Restore { tenant, stage } => self.set_restored(tenant, *stage)?,
         }
         self.version += 1;
         Ok(())

@@ -6,6 +6,7 @@ mod membership;
 mod noise;
 mod paths;
 mod regions;
+mod restored;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ pub use map::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, Si
 pub use membership::{MapChange, MembershipError};
 pub use noise::Noise;
 pub use regions::Regions;
+pub use restored::Restored;
 pub use slot::Slot;
 pub use topology::{Topology, TopologyError, TopologySite};
 pub use waiver::Waiver;

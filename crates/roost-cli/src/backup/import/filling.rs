@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use roost_core::owner::backup::{FileId, WorkFilter};
+use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::control::catalog::Name;
 
@@ -83,6 +84,10 @@ impl Filling {
             class.unwrap_or_default(),
             if self.tenants.is_empty() { "none".into() } else { self.tenants.join(", ") }
         )
+    }
+
+    pub fn time(&self) -> Result<Timestamp> {
+        self.header.time()
     }
 
     /// An import can be resumed only with the same two files.

@@ -31,7 +31,7 @@ pub async fn require(remote: &Remote, file: &ImportedFile, abandons: bool) -> Re
          in, or use a fresh cluster. Or delete what it brought, and add `--abandon-unfinished`",
         times.join(" and of ")
     );
-    if let Some(name) = first_in_use(remote, file).await? {
+    if let Some(name) = first_in_use(remote, |it| file.covers(&it.tenant, &it.class)).await? {
         bail!(
             "this cluster is not fresh: it has {name}. A whole file would bring back objects that \
              were deleted, and do work again that has been done. Use a fresh cluster, or put one \
@@ -41,11 +41,15 @@ pub async fn require(remote: &Remote, file: &ImportedFile, abandons: bool) -> Re
     Ok(clearance)
 }
 
-async fn first_in_use(remote: &Remote, file: &ImportedFile) -> Result<Option<Name>> {
+pub async fn is_in_use(remote: &Remote, tenant: &str) -> Result<bool> {
+    Ok(first_in_use(remote, |name| name.tenant == tenant).await?.is_some())
+}
+
+async fn first_in_use(remote: &Remote, counts: impl Fn(&Name) -> bool) -> Result<Option<Name>> {
     let gateways = Gateways::new(remote);
     for batch in Catalog::gather(remote, &Filter::default()).await?.batches() {
         let Batch { node, mut names } = batch?;
-        names.retain(|name| file.covers(&name.tenant, &name.class));
+        names.retain(&counts);
         if names.is_empty() {
             continue;
         }

@@ -10,6 +10,7 @@ mod fresh;
 mod losses;
 mod only;
 mod sending;
+mod shutting;
 mod whole;
 
 use std::path::PathBuf;
@@ -55,6 +56,9 @@ pub struct Args {
     /// Give up the unfinished import of another export, once all that it brought has been deleted
     #[arg(long, conflicts_with = "only")]
     abandon_unfinished: bool,
+    /// Restore a copy that serves clients and never runs an effect. It cannot be resumed
+    #[arg(long, conflicts_with = "only")]
+    rehearsal: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {

@@ -1,5 +1,5 @@
 //! Restores a whole export into a fresh cluster. It can be run again until it succeeds, and succeeds
-//! only if every object of the file is in.
+//! only if every object of the file is in. Its tenants are then shut until `roost resume`.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -18,11 +18,11 @@ use roost_node::admin::backup::Record;
 use super::filling::Filling;
 use super::forecast::Forecast;
 use super::sending::{PLACE_ANYWHERE, Sending, Tally};
-use super::{Args, fresh, losses};
+use super::{Args, fresh, losses, shutting};
 use crate::backup::apps::{self, ExportedApps};
 use crate::backup::contents::Contents;
 use crate::backup::format::{Header, Reader};
-use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
+use crate::backup::put_back::{Options, Timers, require_finished_upgrade, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
 use crate::output::{cannot_use_temp_dir, date, printable};
@@ -49,6 +49,7 @@ pub async fn import(args: &Args) -> Result<()> {
     let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
     let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
     let mut remote = Remote::connect_agreed(args.target.clone()).await?;
+    require_finished_upgrade(&remote.config).context(NOTHING_IMPORTED)?;
     let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
     // Such an app is needed only to read the objects that its tenant has left behind.
     header
@@ -56,8 +57,10 @@ pub async fn import(args: &Args) -> Result<()> {
         .retain(|tenant, app| !app.is_of_removed_tenant || contents.tenants.contains(tenant));
     let options = &apps::retire_in(&mut header.apps, options);
     let time = header.time()?;
+    let tenants = shutting::tenants_of(&remote, &header, &file);
     if remote.config.has_imported_all_of(file.id) {
-        return finish_imported(&mut remote, header.apps, time, options).await;
+        finish_imported(&mut remote, header.apps, time, options).await?;
+        return shutting::end(&mut remote, &tenants, args.rehearsal && !options.dry_run).await;
     }
     require_tenants(&remote.config, contents.tenants.iter().chain(header.apps.keys()))
         .and_then(|()| apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes))
@@ -66,6 +69,8 @@ pub async fn import(args: &Args) -> Result<()> {
         .context(NOTHING_IMPORTED)?;
     let clearance =
         fresh::require(&remote, &file, args.abandon_unfinished).await.context(NOTHING_IMPORTED)?;
+    let restored = shutting::choose(&remote, &tenants, &file, args.rehearsal).await;
+    let restored = restored.context(NOTHING_IMPORTED)?;
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
@@ -79,6 +84,9 @@ pub async fn import(args: &Args) -> Result<()> {
     apps::restore(remote, &header.apps, time, options).await.context(NOTHING_IMPORTED)?;
     let floor = version_floor(&shards, &header, exported).await.context(NOTHING_IMPORTED)?;
     if !options.dry_run {
+        let since = filling.as_ref().map_or(Ok(time), Filling::time)?.min(exported);
+        let shutting = shutting::shut(&mut shards.remote, &restored, &file, since);
+        shutting.await.context(NOTHING_IMPORTED)?;
         shards.order(Order::RaiseFloor(floor)).await.context(NOTHING_IMPORTED)?;
         fresh::begin(&mut shards.remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
     }
@@ -113,7 +121,8 @@ pub async fn import(args: &Args) -> Result<()> {
     );
     ensure!(left_out == 0, advice);
     let ending = fresh::end(&mut shards.remote, &file, ImportOutcome::AllIn);
-    ending.await.context("cannot record that the import has ended; run it again")
+    ending.await.context("cannot record that the import has ended; run it again")?;
+    shutting::end(&mut shards.remote, &tenants, args.rehearsal).await
 }
 
 /// A pipe is kept in a temporary file, since an object that is damaged shows only at the end, and no

@@ -81,7 +81,7 @@ async fn trouble(cluster: &mut Cluster, buyers: &Buyers) {
 async fn final_stage(client: &Client, order: &Order) -> Stage {
     until(&format!("{} ends", order.id), async || {
         match read(client, "checkout", &order.id, "status").await {
-            Stage::Held { .. } | Stage::Reserving | Stage::Paying | Stage::Refunding { .. } => None,
+            Stage::Reserving | Stage::Paying | Stage::Refunding { .. } => None,
             stage => Some(stage),
         }
     })

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::{StreamExt, stream};
-use larkspur::checkout::{Doubt, Stage};
+use larkspur::checkout::Stage;
 use roost_client::Client;
 use serde_json::{Value, json};
 
@@ -43,8 +43,10 @@ async fn each_order_in_an_export_ends_in_one_sale_or_one_refund() {
 
     let new = cluster_that_pays_at(&payments).await;
     new.roost(&["import", file.path().to_str().unwrap()]).await.ok();
+    let under_way = orders_under_way(&new).await;
+    new.resume().await;
     let client = new.client("nyc4-0");
-    let (ended, under_way) = end_restored_orders(&client, orders).await;
+    let ended = end_restored_orders(&client, orders).await;
     payments.until_none_is_stalled().await;
     assert_seats_match(&client, &ended).await;
     let books = payments.books.lock().unwrap();
@@ -95,14 +97,14 @@ async fn a_sale_that_loses_a_metro_is_restored_from_the_continuous_backup_alone(
     roost(&["export", "--from", &store, "--key", &key, "--at", "latest", &file]).await.ok();
     let new = cluster_that_pays_at(&payments).await;
     new.roost(&["import", &file, "--accept-loss"]).await.ok();
+    new.resume().await;
     let client = new.client("nyc4-0");
     let ticks: Vec<usize> = read(&client, "log", "ticks@nyc2", "read").await;
     let due = acknowledged.iter().filter(|&&at| at + Duration::from_secs(10) < lost_at).count();
     assert!(ticks.len() >= due && ticks.iter().copied().eq(0..ticks.len()), "{ticks:?} of {due}");
 
-    let (ended, _) = end_restored_orders(&client, orders).await;
+    let ended = end_restored_orders(&client, orders).await;
     assert_seats_match(&client, &ended).await;
-    call(&client, "payment_audit", "a", "start", json!({"since_ms": 0})).await;
     let sold = ended.iter().filter(|(stage, _)| *stage == Stage::Sold);
     let sold = Vec::from_iter(sold.map(|(_, order)| order));
     until("every charge that bought nothing is refunded", async || {
@@ -144,21 +146,22 @@ async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
     for (nth, command) in ["export", "import", "import"].into_iter().enumerate() {
         let cluster = cluster_that_pays_at(&payments).await;
         cluster.roost(&[command, file.path().to_str().unwrap()]).await.ok();
-        let (client, before) = (cluster.client("nyc1-0"), standing());
+        if nth > 0 {
+            let (before, refusal) = (standing(), cluster.roost(&["resume"]).await.error());
+            assert!(refusal.contains("lost_sales") && refusal.contains(SALE), "{refusal}");
+            assert_eq!(standing(), before);
+            let args = json!({"lost_sales": [SALE]}).to_string();
+            cluster.roost(&["resume", "--args", &args]).await.ok();
+            assert_eq!(standing(), [""; 0]);
+        }
+        let client = cluster.client("nyc1-0");
         call(&client, "seatmap", SALE, "create", json!({"seats": 2})).await;
         order(&client, ORDER, 0).await;
         if nth == 0 {
             order(&client, "never back~1", 1).await;
             reaches(&client, "never back~1", Stage::Sold).await;
-        } else {
-            reaches(&client, ORDER, Stage::Held { reason: Doubt::ChargedElsewhere }).await;
-            assert_eq!(standing(), before);
-            let start = json!({"since_ms": 0, "lost_sales": [SALE]});
-            call(&client, "payment_audit", "a", "start", start).await;
         }
         reaches(&client, ORDER, Stage::Sold).await;
-        let is_settled = async || standing().iter().all(|it| !before.contains(it)).then_some(());
-        until("the earlier charges are refunded", is_settled).await;
         assert_eq!(standing().len(), if nth == 0 { 2 } else { 1 });
     }
 }
@@ -178,24 +181,23 @@ async fn export_in_trouble(cluster: &mut Cluster, file: &Path) {
     tokio::join!(export, trouble);
 }
 
-/// Those that the cluster has, and how many of them had yet to end.
-async fn end_restored_orders(client: &Client, orders: Vec<Order>) -> (Vec<(Stage, Order)>, usize) {
-    let status = async |order: Order| {
-        let stage: Option<Stage> = read(client, "checkout", &order.id, "status").await;
-        let under_way =
-            matches!(stage?, Stage::Reserving | Stage::Paying | Stage::Refunding { .. });
-        Some((under_way, final_stage(client, &order).await, order))
+async fn orders_under_way(cluster: &Cluster) -> usize {
+    let rows = cluster.roost(&["export", "-", "--plain", "--class", "checkout"]).await.ok();
+    let rows = rows.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    rows.filter(|row| {
+        ["reserving", "paying", "refunding"].iter().any(|it| row["value"]["stage"] == *it)
+    })
+    .count()
+}
+
+/// Those that the cluster has.
+async fn end_restored_orders(client: &Client, orders: Vec<Order>) -> Vec<(Stage, Order)> {
+    let end = async |order: Order| {
+        read::<Option<Stage>>(client, "checkout", &order.id, "status").await?;
+        Some((final_stage(client, &order).await, order))
     };
-    let (mut ended, mut orders, mut under_way) = (Vec::new(), orders, 0);
-    // The latest first, before they end.
-    orders.sort_by_key(|order| std::cmp::Reverse(order.seats));
-    let mut statuses = stream::iter(orders).map(status).buffer_unordered(256);
-    while let Some(status) = statuses.next().await {
-        let Some((was_under_way, stage, order)) = status else { continue };
-        under_way += usize::from(was_under_way);
-        ended.push((stage, order));
-    }
-    (ended, under_way)
+    let ended: Vec<_> = stream::iter(orders).map(end).buffer_unordered(256).collect().await;
+    ended.into_iter().flatten().collect()
 }
 
 /// Release 0.1.0 wrote the file while an order waited for the answer to its charge.
@@ -206,6 +208,7 @@ async fn an_export_of_format_1_is_restored_with_a_notice_and_its_effect_keeps_it
     let payments = PaymentServer::start(1).await;
     let cluster = cluster_that_pays_at(&payments).await;
     let notice = cluster.roost(&["import", FILE]).await.remarks();
+    cluster.resume().await;
     assert!(notice.contains("is not one cut") && notice.contains("Imported 5 "), "{notice}");
 
     let client = cluster.client("lon1-0");

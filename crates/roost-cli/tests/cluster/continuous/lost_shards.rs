@@ -58,6 +58,7 @@ async fn the_survivors_later_writes_are_restored_and_no_loss_passes_unaccepted()
         "{losses}"
     );
     new.roost(&both).await.ok();
+    new.resume().await;
     let client = new.client("nyc1-0");
     assert_eq!(get(&client, "kept@nyc1").await, "after");
     assert_eq!(get(&client, "lost@lon1").await, "before");

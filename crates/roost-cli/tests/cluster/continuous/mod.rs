@@ -84,6 +84,7 @@ async fn undo_a_bad_write(mut cluster: Cluster, store: &str) {
     cluster.roost(&["export", "--from", store, "--at", "latest", file]).await.ok();
     let fresh = Cluster::dev().await;
     fresh.roost(&["import", file]).await.ok();
+    fresh.resume().await;
     for id in ["zoë", "copy"] {
         assert_eq!(get(&fresh.client("lon1-0"), id).await, "good");
     }

@@ -224,6 +224,26 @@ impl Cluster {
         run(&self.binary, &args, &self.command_environment).await
     }
 
+    /// Opens the tenant that an import has shut.
+    pub async fn resume(&self) {
+        self.roost(&["resume"]).await.ok();
+    }
+
+    /// What an operator can read of a register, even in a tenant that is shut. Null if it is empty.
+    pub async fn stored(&self, register: &str) -> Value {
+        let got = self.roost(&["get", "register", register]).await;
+        if got.has_succeeded() {
+            return got.json()["value"].take();
+        }
+        let error = got.error();
+        assert!(error.contains("has no data"), "{error}");
+        Value::Null
+    }
+
+    pub async fn admin(&self, name: &str) -> Client {
+        self.builder(name).token(self.token(&["admin", "test"]).await).build().unwrap()
+    }
+
     /// A client of one node, which retries until the deadline.
     pub fn client(&self, name: &str) -> Client {
         self.builder(name).build().unwrap()

@@ -49,6 +49,7 @@ async fn a_field_that_only_the_file_has_is_retired_as_the_refusal_advises() {
     let error = target.roost(&["import", file, "--retire", "counter.note"]).await.error();
     assert!(error.contains("nothing was imported: the file has no"), "{error}");
     target.roost(&["import", file, "--retire", "counter.notes"]).await.ok();
+    target.resume().await;
     let restored: (u64, String) = read(&target.client("nyc1-0"), "counter", "c", "get").await;
     assert_eq!(restored, (1, String::new()));
 }

@@ -120,6 +120,7 @@ async fn import_export(release: &str) {
     cluster.init().await;
     start_at_time_of(&mut cluster, recorded.path()).await;
     cluster.roost(&["import", recorded.path().join("export.jsonl").to_str().unwrap()]).await.ok();
+    cluster.resume().await;
     assert_is_whole(&cluster).await;
 }
 

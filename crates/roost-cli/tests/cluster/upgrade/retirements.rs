@@ -116,9 +116,11 @@ async fn an_import_retires_a_hidden_member_only_where_no_object_can_hold_it() {
 
     put(&fresh.client("nyc1-0"), "of another class", 1).await;
     fresh.roost(&["import", &tills]).await.ok();
+    fresh.resume().await;
     until("the restored row is free", async || is_put(&fresh, "hidden").await.then_some(())).await;
 
     let notice = live.roost(&["import", &logs]).await.remarks();
+    live.resume().await;
     // Its namesake would hold the write up too.
     live.roost(&["retire", "till.shown.note"]).await.ok();
     restart_with(&mut live, "bare till").await;

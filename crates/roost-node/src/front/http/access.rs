@@ -71,6 +71,20 @@ pub fn require_admin(identity: &Identity) -> Result<(), Problem> {
     identity.is_admin.then_some(()).ok_or_else(refusal)
 }
 
+/// A restored tenant serves no client until `roost resume` has succeeded.
+pub fn require_open(node: &Front, tenant: &str) -> Result<(), Problem> {
+    if node.lags_behind_import() {
+        return Err(Problem::new(
+            503,
+            "unavailable",
+            "this node has yet to save news of an import",
+        ));
+    }
+    let map = &node.folder().glance().map;
+    let shut = map.restored(tenant).filter(|_| map.refuses_clients(tenant));
+    shut.map_or(Ok(()), |stage| Err(Problem::new(503, "restored", stage.advice(tenant))))
+}
+
 /// Counts one request against the caller's rate and the tenant's quota.
 pub fn charge(node: &Front, identity: &Arc<Identity>) -> Result<(), Problem> {
     if node.is_open() {

@@ -54,6 +54,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let (method, path) = (&exchange.head.method, exchange.head.uri.path());
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
+    access::require_open(&node, tenant)?;
     let app = node.exec.app_of_route(tenant, method, path);
     let is_another_builds = match app.has_route(method, path) {
         true => node.exec.lacks_first_release_with(tenant, method, path),

@@ -19,6 +19,7 @@ pub fn is_asked_for(path: &str) -> bool {
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
     let (node, uri, tenant) = (&exchange.node, &exchange.head.uri, &grant.identity.tenant);
+    access::require_open(node, tenant)?;
     let class = percent_decode_str(&uri.path()[CALLS.len()..]).decode_utf8_lossy();
     call::object_key(node, tenant, &class, "any")?;
     exchange.require(Method::GET)?;

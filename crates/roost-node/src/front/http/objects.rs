@@ -39,6 +39,8 @@ static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
+    access::require_open(&exchange.node, &grant.identity.tenant)
+        .or_else(|shut| clears_way_for_import(exchange, &grant).then_some(()).ok_or(shut))?;
     let (object, method) = target(exchange, &grant, CALLS)?;
     let Some(method) = method else {
         exchange.require(Method::DELETE)?;
@@ -91,6 +93,13 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let snapshot = call::wants_snapshot(text(headers, &READ)?)?.then_some(min_version);
     send(exchange, &grant, object, call::operation(call, read_only, snapshot))?.await
+}
+
+/// An import overwrites nothing, so an operator must be able to delete what keeps it from ending.
+fn clears_way_for_import(exchange: &Exchange, Grant { identity, .. }: &Grant) -> bool {
+    exchange.head.method == Method::DELETE
+        && identity.is_admin
+        && !exchange.node.folder().config().unfinished_imports_into(&identity.tenant).is_empty()
 }
 
 pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {

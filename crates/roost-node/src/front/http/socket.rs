@@ -325,6 +325,7 @@ impl Session {
         let (node, identity) = (&self.node, &self.grant.identity);
         self.check_token()?;
         access::charge(node, identity)?;
+        access::require_open(node, &identity.tenant)?;
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
         let args = match command.args {
             Some(args) => self.account.hold(Vec::from(args.get()))?,

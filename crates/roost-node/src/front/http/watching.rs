@@ -13,7 +13,7 @@ use roost_sdk::runtime::{Call, Caller, Classes, DeployNumber, MethodKind};
 use roost_sdk::{Failure, glue};
 use serde::Deserialize;
 
-use super::access::WatchPermit;
+use super::access::{WatchPermit, require_open};
 use super::call::old_build;
 use super::on_behalf::OnBehalf;
 use crate::exec::blocks::digest_of_caller;
@@ -93,6 +93,7 @@ impl Watching {
     /// Follows the taking of news, so that a release which gave the news has also given the right.
     fn check_right(&mut self) -> Result<(), Problem> {
         let WatchPermit(node, identity) = &self.permit;
+        require_open(node, &identity.tenant)?;
         let revision = node.exec.releases.revision();
         // Any deploy may take a user's right away.
         if revision != self.authorized_at && matches!(identity.caller, Caller::User(_)) {

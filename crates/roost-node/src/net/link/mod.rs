@@ -186,6 +186,7 @@ impl Links {
             Frame::News(news) if self.node.exec.blocks.hear(&news) => {}
             Frame::News(news) if self.config.knows(&news) => {}
             Frame::News(news) => {
+                self.node.hear_of_imports(&news);
                 self.node.exec.build.hear(&self.node.folder().config(), &news);
                 tokio::spawn(learn(self.node.clone(), peer, news));
             }

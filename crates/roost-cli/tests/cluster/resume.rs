@@ -1,0 +1,133 @@
+//! A restored tenant serves no client until `roost resume`, and everything says so.
+
+use roost_client::{Client, Error, Method, Protocol};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, NYC, call, get, put, until};
+
+/// A fresh cluster, and the path of a file with one register.
+async fn cluster_and_file() -> (Cluster, String) {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", "exported").await;
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+    (new, file)
+}
+
+#[track_caller]
+fn assert_shut<T: std::fmt::Debug>(answer: Result<T, Error>) {
+    let error = answer.unwrap_err();
+    let problem = error.problem().unwrap_or_else(|| panic!("{error}"));
+    assert_eq!((problem.status, problem.code.as_str()), (503, "restored"));
+    assert!(problem.retryable && problem.detail.contains("roost resume"), "{problem:?}");
+}
+
+async fn assert_serves_nothing(client: &Client) {
+    let register = client.object("register", "r");
+    assert_shut(register.read::<Value>("get", &()).await);
+    assert_shut(register.snapshot::<Value>("get", &()).await);
+    assert_shut(register.call::<()>("put", &json!({"value": 1})).await);
+    assert_shut(register.delete().await);
+    for path in ["/v1/objects/register", "/shop/terms"] {
+        assert_shut(client.request::<Value>(Method::GET, path, &()).await);
+    }
+}
+
+#[tokio::test]
+async fn only_the_restored_tenant_is_shut_and_it_stays_so_through_restarts() {
+    let (mut cluster, file) = cluster_and_file().await;
+    cluster.roost(&["tenant", "set", "acme", "--compiled-in", "yes"]).await.ok();
+    let token = cluster.token(&["server", "test", "--tenant", "acme"]).await;
+    let of_acme = cluster.builder("nyc1-0").token(token).build().unwrap();
+    // It hears of the import only from its peers.
+    cluster.kill(&["nyc5-0"]).await;
+    cluster.until_healthy(&NYC[..4]).await;
+
+    assert!(cluster.roost(&["import", &file]).await.remarks().contains("roost resume"));
+    put(&of_acme, "r", "acme's").await;
+    cluster.kill(&NYC[..4]).await;
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    for node in NYC {
+        assert_serves_nothing(&cluster.strict_client(node)).await;
+    }
+    let by_socket = cluster.builder("nyc2-0").protocol(Protocol::WebSocket).without_retries();
+    assert_shut(by_socket.build().unwrap().object("register", "r").read::<Value>("get", &()).await);
+    let status = cluster.roost(&["status"]).await.ok();
+    assert!(
+        status.contains("SHUT") && status.contains("roost resume --tenant default"),
+        "{status}"
+    );
+
+    // The second run finds nothing to do, and another import of the file shuts nothing.
+    for line in [&["resume"][..], &["resume"], &["import", &file]] {
+        cluster.roost(line).await.ok();
+        assert_eq!(get(&cluster.strict_client("nyc5-0"), "r").await, "exported");
+    }
+    assert_eq!(cluster.status().await["restored"], json!({}));
+    let refusal = cluster.roost(&["import", &file, "--rehearsal"]).await.error();
+    assert!(refusal.contains("cannot be a rehearsal"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_watch_from_before_the_import_shows_nothing_of_it_until_the_tenant_opens() {
+    let (cluster, file) = cluster_and_file().await;
+    let client = cluster.client("nyc2-0");
+    let mut watch = client.object("register", "r").watch::<Value>("get", &()).unwrap();
+    assert!(watch.next().await.unwrap().result.is_null());
+    let until_shut_for_a_while = async {
+        cluster.roost(&["import", &file]).await.ok();
+        assert_eq!(cluster.stored("r").await, "exported");
+        assert_serves_nothing(&cluster.strict_client("nyc2-0")).await;
+    };
+    let mut next_value = async || loop {
+        let value = watch.next().await.unwrap().result;
+        if !value.is_null() {
+            break value;
+        }
+    };
+    tokio::select! {
+        () = until_shut_for_a_while => {}
+        value = next_value() => panic!("the watch showed {value}"),
+    }
+    cluster.resume().await;
+    assert_eq!(next_value().await, "exported");
+}
+
+#[tokio::test]
+async fn a_rehearsal_serves_clients_and_cannot_be_resumed() {
+    let (cluster, file) = cluster_and_file().await;
+    assert!(cluster.roost(&["import", &file, "--rehearsal"]).await.remarks().contains("rehearsal"));
+    assert_eq!(get(&cluster.strict_client("nyc1-0"), "r").await, "exported");
+    assert!(cluster.roost(&["resume"]).await.error().contains("fresh cluster"));
+    assert_eq!(cluster.status().await["restored"], json!({"default": {"stage": "rehearsal"}}));
+}
+
+#[tokio::test]
+async fn a_shop_that_has_taken_cards_stays_shut_in_a_cluster_with_no_payment_server() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let client = old.client("nyc1-0");
+    call(&client, "seatmap", "gig", "create", json!({"seats": 1})).await;
+    call(&client, "queue", "gig", "join", json!({"buyer": "ada"})).await;
+    call(&client, "queue", "gig", "admit", json!({"count": 1})).await;
+    let hold = json!({"buyer": "ada", "seats": [0], "ttl_ms": 600_000});
+    call(&client, "seatmap", "gig", "hold", hold).await;
+    let start = json!({"sale": "gig", "seats": [0], "card": "visa"});
+    call(&client, "checkout", "ada~1", "start", start).await;
+    let note = ["get", "payment_ledger", "card-payments"];
+    until("the card is noted", async || old.roost(&note).await.has_succeeded().then_some(())).await;
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+
+    new.roost(&["import", &file]).await.ok();
+    let refusal = new.roost(&["resume"]).await.error();
+    assert!(
+        refusal.contains("LARKSPUR_PAYMENT_URL") && refusal.contains("stays shut"),
+        "{refusal}"
+    );
+    let misspelt = new.roost(&["resume", "--args", r#"{"acept": ["unlisted"]}"#]).await.error();
+    assert!(misspelt.contains("acept"), "{misspelt}");
+    assert_serves_nothing(&new.strict_client("nyc1-0")).await;
+    new.roost(&["resume", "--args", r#"{"accept": ["unlisted"]}"#]).await.ok();
+    assert!(get(&new.strict_client("nyc1-0"), "r").await.is_null());
+}
