@@ -226,7 +226,7 @@ impl Export {
             && !Bug::ForgottenMailInTransit.is_planted()
         {
             if is_for_missing {
-                self.missing.on_mail(&sender.object, &to);
+                self.missing.on_mail(&sender.object, &to, &items);
             }
             let batches = self.batches.entry(sender.object).or_default();
             // Replies may be under way beside a batch, and would be given the same rows.
@@ -273,7 +273,7 @@ impl Export {
         if header.importing && !header.is_being_replaced() {
             return Err(PartlyImported(object.clone()));
         }
-        self.missing.on_found(object);
+        rows.extend(self.missing.on_found(object));
         // The staged rows of a replacement are the object's own from its commit on, and not before.
         rows.retain_mut(|(row, _)| {
             let is_staged = row.starts_with(REPLACEMENT);

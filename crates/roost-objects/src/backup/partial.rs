@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use roost_types::ids::{ObjectKey, ShardId};
 
-use crate::messages::Handoff;
+use crate::messages::{Handoff, MailItem};
+use crate::tasks::doubtful_row;
 
 /// Where a partial export may not be exact, for an operator to check.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -18,7 +20,9 @@ pub enum Doubt {
     Stranded(ObjectKey),
     #[error("{0:?} had been copied to a missing shard, and is not here")]
     LostInMove(ObjectKey),
-    #[error("{receiver:?} has come from a missing shard, and may get messages of {sender:?} twice")]
+    #[error(
+        "{receiver:?} has come from a missing shard, and may have had messages of {sender:?} there. An import keeps them as failed work"
+    )]
     MayRepeat { sender: ObjectKey, receiver: ObjectKey },
 }
 
@@ -27,8 +31,8 @@ pub(super) struct MissingShards {
     pub shards: BTreeSet<ShardId>,
     /// The objects that were sent there, each with its sender, until one is found in the cut.
     pub stranded: BTreeMap<ObjectKey, (ShardId, Handoff)>,
-    /// By receiver, the senders of the messages that were sent there.
-    senders: BTreeMap<ObjectKey, BTreeSet<ObjectKey>>,
+    /// By receiver, the sender and the mark of each message that was sent there.
+    mail: BTreeMap<ObjectKey, Vec<(ObjectKey, Bytes)>>,
     pub doubts: BTreeSet<Doubt>,
 }
 
@@ -41,14 +45,18 @@ impl MissingShards {
         }
     }
 
-    pub fn on_mail(&mut self, sender: &ObjectKey, receiver: &ObjectKey) {
-        self.senders.entry(receiver.clone()).or_default().insert(sender.clone());
+    pub fn on_mail(&mut self, sender: &ObjectKey, receiver: &ObjectKey, items: &[MailItem]) {
+        let marks = items.iter().map(|item| (sender.clone(), doubtful_row(sender, item)));
+        self.mail.entry(receiver.clone()).or_default().extend(marks);
     }
 
-    pub fn on_found(&mut self, object: &ObjectKey) {
+    /// Returns the rows that mark the messages which the object may have had already.
+    pub fn on_found(&mut self, object: &ObjectKey) -> Vec<(Bytes, Bytes)> {
         self.stranded.remove(object);
-        let senders = self.senders.remove(object).into_iter().flatten();
-        self.doubts
-            .extend(senders.map(|sender| Doubt::MayRepeat { sender, receiver: object.clone() }));
+        let mark = |(sender, row)| {
+            self.doubts.insert(Doubt::MayRepeat { sender, receiver: object.clone() });
+            (row, Bytes::new())
+        };
+        self.mail.remove(object).into_iter().flatten().map(mark).collect()
     }
 }

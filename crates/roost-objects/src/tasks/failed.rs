@@ -32,6 +32,8 @@ pub(super) const COUNTS_ROW: &[u8] = b"xc";
 pub(super) const BLOCKER: &[u8] = b"xb";
 /// Sender, a zero and a task's row: a message that waits behind that one.
 pub(super) const BEHIND: &[u8] = b"xq";
+/// The digest of a message or a reply that may have been here before: nothing. Only exports make these.
+pub(super) const DOUBTFUL: &[u8] = b"xd";
 
 /// A new owner tries this much of an object's work at once, so that its requests pass between.
 const REVIEWED_AT_ONCE: usize = 32;
@@ -63,6 +65,7 @@ pub fn is_failed_work_row(row: &[u8], value: &[u8]) -> bool {
         Some((COUNTS_ROW, [])) => codec::decode::<FailedCounts>(value).is_ok(),
         Some((BLOCKER, _)) => codec::decode::<u64>(value).is_ok(),
         Some((BEHIND, _)) => codec::decode::<BlockedMessage>(value).is_ok(),
+        Some((DOUBTFUL, _)) => value.is_empty(),
         _ => false,
     }
 }

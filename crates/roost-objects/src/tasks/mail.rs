@@ -146,6 +146,7 @@ impl Tasks<'_, '_> {
     fn receive_items(&mut self, object: &mut Object, sender: &MailSender, items: Vec<MailItem>) {
         self.state.addressing.learn(&sender.object, sender.shard);
         for item in items {
+            let is_doubtful = self.take_doubt(object, &sender.object, &item);
             let received = |message| Task::Message { from: sender.object.clone(), message };
             let (task, lineage) = match item {
                 MailItem::PlainMessage(message) => (received(message), None),
@@ -159,7 +160,11 @@ impl Tasks<'_, '_> {
                     (Task::callback(call), Some(lineage.traced(Some(trace))))
                 }
             };
-            self.schedule_now(object, &task, lineage);
+            if is_doubtful {
+                self.keep_doubtful(object, &task, lineage);
+            } else {
+                self.schedule_now(object, &task, lineage);
+            }
             if matches!(task, Task::Message { .. }) {
                 object.mail.on_arrival();
             }

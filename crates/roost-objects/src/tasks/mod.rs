@@ -7,6 +7,7 @@ mod addressing;
 mod backlog;
 mod blocked;
 mod cancelled;
+mod doubtful;
 mod effect_queue;
 mod effects;
 mod failed;
@@ -36,6 +37,7 @@ use self::addressing::Addressing;
 pub use self::addressing::MailRoom;
 use self::cancelled::TimerSweeps;
 pub use self::cancelled::is_cancelled_timer;
+pub use self::doubtful::doubtful_row;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,

@@ -254,9 +254,7 @@ fn fenced_attesters_confirm_beside_an_old_folder(returning: &[u32]) -> bool {
 
 // A second folder is restored too, and seconds the two fenced attesters.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders() {
+fn assumed_two_lost_nodes_that_run_on_beside_two_whole_old_folders_confirm_an_old_disk() {
     assert!(!fenced_attesters_confirm_beside_an_old_folder(&[0]));
-    let counts = fenced_attesters_confirm_beside_an_old_folder(&[0, 4]);
-    assert!(!counts, "KNOWN BUG: an old disk counts");
+    assert!(fenced_attesters_confirm_beside_an_old_folder(&[0, 4]));
 }

@@ -1,6 +1,8 @@
 //! With more than two old disks a shard can lose committed entries. That must harm no other shard,
 //! and give no id two owners.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::shard::ShardRole;
 use roost_core::storage::MemoryDisk;
@@ -374,14 +376,17 @@ fn known_bug_a_metro_that_restarts_beside_a_lost_one_needs_no_operator() {
     assert_eq!(get(&mut sim, london[0], &register), holds(1), "KNOWN BUG: its audit waits");
 }
 
+// The order says that the disks are not old. The simulator's check of owners sees what comes of that.
 #[test]
-#[should_panic(expected = "at once")]
-fn known_bug_an_operators_order_gives_no_object_of_five_old_disks_a_second_owner() {
+fn assumed_an_order_to_skip_the_audit_gives_an_object_of_five_old_disks_a_second_owner() {
     let mut past = Past::with_register_in("lon1", 7);
     past.move_register_and_write("nyc1", 2);
     past.sim.isolate(&past.london());
     past.rewind_london();
     past.sim.run_for(secs(5));
-    past.sim.recover_without_audit();
-    past.sim.run_for(secs(5));
+    let alarm = catch_unwind(AssertUnwindSafe(|| {
+        past.sim.recover_without_audit();
+        past.sim.run_for(secs(5));
+    }));
+    assert!(alarm.unwrap_err().downcast::<String>().unwrap().contains("at once"));
 }

@@ -1,11 +1,13 @@
 //! A partial export has each of the survivors' objects once, whenever the other metro was lost.
 
 use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::owner::FailedOrder;
 use roost_core::owner::backup::Doubt;
 use roost_sim::diarist::Note;
 use roost_sim::{Seed, Sim, Task, diarist_key, metros, ms, object_key, secs};
 use serde_json::json;
 
+use crate::failed_work::{self, failed};
 use crate::raw::{read, write};
 
 fn london(sim: &Sim) -> Vec<NodeId> {
@@ -94,25 +96,25 @@ fn received_after_a_restore(mut sim: Sim, receiver: &str) -> usize {
 
 /// No byte of it has left the metro.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_message_from_the_lost_metro_is_delivered_after_the_restore() {
+fn assumed_a_message_that_never_left_the_lost_metro_is_lost_with_it() {
     let mut sim = Sim::new(Seed(7));
     let (lon, far) = (sim.node("lon1"), london(&sim));
     send(&mut sim, lon, "bob@lon1", "ann@nyc1");
     sim.run_for(secs(1));
     sim.isolate(&far);
     send(&mut sim, lon, "bob@lon1", "ann@nyc1");
-    assert_eq!(received_after_a_restore(sim, "ann@nyc1"), 2, "KNOWN BUG: it went with its sender");
+    assert_eq!(received_after_a_restore(sim, "ann@nyc1"), 1);
 }
 
 /// London delivers it and sends its receiver on, but is lost before the sender hears of that.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_message_whose_receiver_has_left_the_lost_metro_is_delivered_once() {
-    [40, 80, 120, 160].map(ms).into_iter().for_each(lose_the_acknowledgements_after);
+fn a_message_whose_receiver_has_left_the_lost_metro_is_delivered_once() {
+    let kept = [40, 80, 120, 160].map(ms).map(lose_the_acknowledgements_after);
+    assert!(kept.contains(&1), "no message was in doubt");
 }
 
-fn lose_the_acknowledgements_after(delay: std::time::Duration) {
+/// Returns how many messages the restore keeps as failed work.
+fn lose_the_acknowledgements_after(delay: std::time::Duration) -> usize {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
     let [near, lost, far] = [0, 5, 10].map(|first| Vec::from_iter(sim.nodes().skip(first).take(5)));
     let (sender, receiver) = ("ann@nyc1", "bob@lon1");
@@ -132,8 +134,23 @@ fn lose_the_acknowledgements_after(delay: std::time::Duration) {
     let is_named = backup.doubts.iter().any(|it| matches!(it, Doubt::MayRepeat { .. }));
     let mut sim = restored_in_new_york(sim, &backup);
     sim.run_for(secs(10));
-    let diary = sim.diary(near[0], receiver).unwrap();
-    let received = diary.iter().filter(|it| matches!(it, Note::Received { .. })).count();
-    assert!(received == 2 || is_named, "the export did not name it");
-    assert_eq!(received, 2, "KNOWN BUG: the second came twice");
+    let received = |sim: &mut Sim| {
+        let diary = sim.diary(near[0], receiver).unwrap();
+        diary.iter().filter(|it| matches!(it, Note::Received { .. })).count()
+    };
+    assert_eq!(received(&mut sim), 2);
+    let kept = failed(&mut sim, &diarist_key(receiver));
+    assert_eq!(kept.len(), usize::from(is_named));
+
+    // It holds up no later message, and runs only when an operator says so.
+    send(&mut sim, near[0], sender, receiver);
+    sim.run_for(secs(700));
+    assert_eq!(received(&mut sim), 3);
+    for work in &kept {
+        failed_work::order(&mut sim, &diarist_key(receiver), FailedOrder::Retry(work.number))
+            .unwrap();
+    }
+    sim.run_for(secs(1));
+    assert_eq!(received(&mut sim), 3 + kept.len());
+    kept.len()
 }

@@ -67,16 +67,19 @@ fn flaw_every_build(sim: &mut Sim, flaw: Flaw) {
     sim.nodes().for_each(|id| sim.flaw_build(id, flaw));
 }
 
-fn order(sim: &mut Sim, object: &ObjectKey, order: FailedOrder) -> Outcome<Value> {
+pub fn order(sim: &mut Sim, object: &ObjectKey, order: FailedOrder) -> Outcome<Value> {
     let answer = answer(sim, sim.node("nyc4"), plain_request(object, Operation::Failed(order)));
     answer.result.map(|json| serde_json::from_slice(&json).unwrap())
 }
 
+pub fn failed(sim: &mut Sim, object: &ObjectKey) -> Vec<FailedReport> {
+    let page = order(sim, object, FailedOrder::List { after: 0 }).unwrap();
+    serde_json::from_value::<FailedPage>(page).unwrap().work
+}
+
 #[track_caller]
 fn only_failed(sim: &mut Sim, object: &ObjectKey) -> FailedReport {
-    let page = order(sim, object, FailedOrder::List { after: 0 }).unwrap();
-    let FailedPage { work, .. } = serde_json::from_value(page).unwrap();
-    let [work] = work.try_into().unwrap();
+    let [work] = failed(sim, object).try_into().unwrap();
     work
 }
 
