@@ -206,6 +206,11 @@ pub trait Rows: Send + Sync {
         false
     }
 
+    /// Rises whenever the cluster may have lost acknowledged writes, whose versions then come again.
+    fn recoveries(&self) -> u64 {
+        0
+    }
+
     /// See `Turn::is_put_back`.
     fn is_put_back(&self) -> bool {
         false

@@ -40,6 +40,8 @@ const CHORES_EVERY: Duration = Duration::from_millis(5);
 /// over.
 pub(super) struct LeaderState {
     pub term: Term,
+    /// As the term began. A shard loses writes only between two terms.
+    pub recoveries: u64,
     /// Private, so that an object can be changed only through a [`Checkout`].
     objects: Objects,
     pub input: InputGate,
@@ -95,9 +97,11 @@ impl LogState {
 }
 
 impl LeaderState {
-    pub fn load(log: &Leader<'_>, now: Now) -> Self {
+    pub fn load(log: &Leader<'_>, cx: &Context) -> Self {
+        let now = cx.now;
         Self {
             term: log.term(),
+            recoveries: cx.map.recoveries(),
             objects: Objects::default(),
             input: InputGate::default(),
             time_checks: TimeChecks::default(),

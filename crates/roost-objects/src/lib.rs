@@ -125,7 +125,7 @@ impl Owners {
         match event {
             ShardEvent::Leading { shard, term } => {
                 if let Some(log) = shards.leader(shard).filter(|log| log.term() == term) {
-                    let state = LeaderState::load(&log, cx.now);
+                    let state = LeaderState::load(&log, cx);
                     self.leaders.insert(shard, (TxnState::load(&log), state));
                 }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {

@@ -208,6 +208,7 @@ impl Owner<'_> {
                 cluster: self.txn.cx.cluster,
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
+                recoveries: self.state.recoveries,
                 retired_receipt: match object.life {
                     Life::Unborn => receipts(&self.txn, object).pop(),
                     Life::Here | Life::Left(_) => None,

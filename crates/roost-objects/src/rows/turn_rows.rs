@@ -15,6 +15,7 @@ pub struct TurnRows {
     /// No other cluster has it.
     pub node: Incarnation,
     pub object: ObjectKey,
+    pub recoveries: u64,
     /// The last receipt of an id that is unborn, and so has none among its rows.
     pub retired_receipt: Option<FileId>,
 }
@@ -47,6 +48,10 @@ impl Rows for TurnRows {
 
     fn is_restored_since_0_4(&self) -> bool {
         lives::is_restored_since_0_4(&lives::of(&self.rows.0, self.cluster))
+    }
+
+    fn recoveries(&self) -> u64 {
+        self.recoveries
     }
 
     fn is_put_back(&self) -> bool {

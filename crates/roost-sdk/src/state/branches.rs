@@ -1,7 +1,7 @@
-//! Tells a list's entries from equal ones that it had before a delete or a restore.
+//! Tells a list's entries from equal ones that it had before a delete, a restore or a recovery.
 //!
-//! A list begins a *branch* with its first push, and with its first after each restore. That is named by
-//! the object's version, which never repeats, and an entry's mark includes the name of its branch.
+//! A list begins a *branch* with its first push, and with its first after each restore or recovery. That is
+//! named by the object's version and the count of recoveries, and an entry's mark includes the name.
 
 use std::sync::LazyLock;
 
@@ -13,7 +13,7 @@ pub const BRANCHES_FIELD: &str = "~branches";
 /// Each page reads them all. A follower whose branch is forgotten hears that the list was replaced.
 const MOST_BRANCHES: usize = 16;
 
-/// Its first position, its name, and what the object had last been restored from.
+/// Its first position, its name, and a value that each restore and each recovery changes.
 type Branch = (u64, u64, Option<u64>);
 
 /// Of one list, oldest first.
@@ -33,14 +33,16 @@ impl Field {
 
     pub(super) fn branch_if_due(&self, position: u64) {
         let Some(version) = self.draft.version.get() else { return };
-        let restored_from = self.draft.restored_from();
-        if position > 0 && restored_from.is_none() {
+        let (restored_from, recoveries) = (self.draft.restored_from(), self.draft.recoveries());
+        let past = (restored_from.is_some() || recoveries > 0)
+            .then(|| restored_from.unwrap_or(0).wrapping_add(recoveries));
+        if position > 0 && past.is_none() {
             return;
         }
         let Branches(mut branches) = self.branches();
-        if position == 0 || branches.last().is_none_or(|&(.., last)| last != restored_from) {
+        if position == 0 || branches.last().is_none_or(|&(.., last)| last != past) {
             branches.drain(..branches.len().saturating_sub(MOST_BRANCHES - 1));
-            branches.push((position, version + 1, restored_from));
+            branches.push((position, (version + 1) ^ recoveries.reverse_bits(), past));
             self.branch_table().insert(self.name, &branches);
         }
     }

@@ -76,6 +76,10 @@ impl Draft {
         self.stored.get(key)
     }
 
+    pub(super) fn recoveries(&self) -> u64 {
+        self.stored.recoveries()
+    }
+
     pub(super) fn restored_from(&self) -> Option<u64> {
         self.stored.restored_from()
     }

@@ -24,6 +24,7 @@ impl Wall {
 struct StoredWall {
     rows: BTreeMap<Bytes, Bytes>,
     restored_from: Option<u64>,
+    recoveries: u64,
 }
 
 impl Rows for StoredWall {
@@ -33,6 +34,10 @@ impl Rows for StoredWall {
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         Rows::scan(&self.rows, range, direction, limit)
+    }
+
+    fn recoveries(&self) -> u64 {
+        self.recoveries
     }
 
     fn restored_from(&self) -> Option<u64> {
@@ -75,10 +80,12 @@ fn an_entry_of_0_3_keeps_the_mark_that_it_had_there() {
 
 // Such a recovery leaves the rows and the version from before the lost write.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_entry_has_another_mark_than_an_equal_one_that_a_recovery_lost() {
+fn an_entry_has_another_mark_than_an_equal_one_that_a_recovery_lost() {
     let mut wall = StoredWall::default();
-    wall.like_at(0);
-    let (lost, new) = (wall.clone().like_at(1), wall.like_at(1));
-    assert!(lost[1] != new[1], "KNOWN BUG: a recovery starts no branch");
+    for position in 0..3 {
+        let lost = wall.clone().like_at(position as u64);
+        wall.recoveries += 1;
+        let new = wall.like_at(position as u64);
+        assert!(lost[..position] == new[..position] && lost[position] != new[position]);
+    }
 }

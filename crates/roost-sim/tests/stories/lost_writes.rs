@@ -6,8 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::shard::ShardRole;
 use roost_core::storage::MemoryDisk;
-use roost_sim::{Ask, Call, Class, Object, Packet, Seed, Sim, metros, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Packet, Seed, Sim, metros, ms, object_key, secs};
+use serde_json::json;
 
+use crate::raw::{read, write};
 use crate::{get, holds, put};
 
 /// London's disks as they were, with a register that held 1.
@@ -389,4 +391,24 @@ fn assumed_an_order_to_skip_the_audit_gives_an_object_of_five_old_disks_a_second
         past.sim.run_for(secs(5));
     }));
     assert!(alarm.unwrap_err().downcast::<String>().unwrap().contains("at once"));
+}
+
+#[test]
+fn a_post_has_another_mark_than_an_equal_one_that_a_recovery_lost() {
+    let mut sim = Sim::new(Seed(7));
+    let (chat, gateway) = (object_key("chat", "c@lon1"), sim.node("lon1"));
+    let post = |sim: &mut Sim| {
+        write(sim, gateway, &chat, "post", json!({"user": "ada", "text": "hi"}));
+        read(sim, gateway, &chat, "posts", json!({}))["entries"].take()
+    };
+    post(&mut sim);
+    let mut past = Past::of(sim, "lon1");
+    let lost = post(&mut past.sim);
+    past.bring_back(3);
+    past.sim.expect_lost_entries();
+    past.sim.run_for(secs(3));
+    past.sim.try_recover_without(&past.london()[3..]).unwrap();
+    past.sim.run_for(secs(5));
+    let new = post(&mut past.sim);
+    assert!(lost[0] == new[0] && lost[1]["value"] == new[1]["value"] && lost[1] != new[1], "{new}");
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Landmarks};
+use super::{ClusterMap, Landmarks, NodeState};
 use crate::ids::{Incarnation, NodeId, ShardId, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +38,12 @@ impl ClusterMap {
     /// The earliest generation first.
     pub fn waivers(&self) -> impl DoubleEndedIterator<Item = &Waiver> {
         self.waivers.iter()
+    }
+
+    /// Rises with each waiver and each fence, after either of which a shard may lack writes that it had.
+    pub fn recoveries(&self) -> u64 {
+        let fenced = self.nodes.iter().filter(|node| node.state == NodeState::Gone);
+        (self.waivers.len() + fenced.count()) as u64
     }
 
     pub fn waivers_of(&self, shard: ShardId) -> impl DoubleEndedIterator<Item = &Waiver> {

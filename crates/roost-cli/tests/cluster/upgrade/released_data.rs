@@ -205,5 +205,6 @@ fn the_shop_of_the_last_release_lacks_nothing_beside_todays_and_may_follow_it() 
     let released = released.expect("the cluster has recorded its build");
     let mut shapes = config.shapes_with(&larkspur::app().description()).unwrap();
     assert_eq!(shapes.gaps_of(released).missing(), [""; 0]);
+    assert_eq!(shapes.gaps_of(&larkspur::app().description()).missing(), [""; 0]);
     assert_eq!(shapes.deploy(released), Ok(()));
 }
