@@ -1,7 +1,8 @@
-//! What the list of changes tells of shapes from before wire version 5, and the record does not.
+//! What the list of changes tells of earlier shapes, and the record does not.
 //!
-//! A retired member was kept in its rows back then, and nothing recorded that a build wrote it again.
-//! Today a write drops it. So such a retirement must not erase a member that came back.
+//! Before wire version 5 a retired member was kept in its rows, and nothing recorded that a build wrote
+//! it again. Today a write drops it. So such a retirement must not erase a member that came back.
+//! The record also forgets the members of a lower schema.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,16 @@ impl ClusterConfig {
         }
         for path in doubtful_retirements(self.changes_after(0)) {
             record.cancel_retirement_of_member(path);
+        }
+        for change in self.changes_after(0) {
+            record.retire_migrated_members(match change {
+                ConfigChange::RecordBuild(build) => &build.classes,
+                ConfigChange::RecordDeploy(build) | ConfigChange::RecordRunning(build) => {
+                    &build.manifest.classes
+                }
+                ConfigChange::RecordImport(shapes) => shapes.classes(),
+                _ => continue,
+            });
         }
         record
     }
@@ -64,6 +75,7 @@ mod tests {
     use roost_sdk::runtime::{Call, Invocation};
     use roost_sdk::shape::Shape;
     use roost_sdk::{App, Caller, Cell, State, Timestamp, class};
+    use serde_json::json;
 
     use super::*;
     use crate::{Addresses, Mode};
@@ -92,12 +104,16 @@ mod tests {
         App::new().with_class::<Till>()
     }
 
-    fn with_note_retired_under_wire_4() -> ClusterConfig {
+    fn founded() -> ClusterConfig {
         let topology = Topology::parse(include_str!("../../../topologies/one-room.json"));
         let mut map = ClusterMap::found(&topology.unwrap(), 1);
         map.wire_version = 4;
         let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
-        let mut config = ClusterConfig::found("c".into(), Mode::Dev, map, vec![addresses; 5]);
+        ClusterConfig::found("c".into(), Mode::Dev, map, vec![addresses; 5])
+    }
+
+    fn with_note_retired_under_wire_4() -> ClusterConfig {
+        let mut config = founded();
         // Back then the type had no schema.
         let mut manifest = app().manifest();
         let order = manifest.classes.get_mut("till").unwrap().fields.get_mut("order").unwrap();
@@ -133,6 +149,20 @@ mod tests {
         assert!(!erases_note(&config));
         config.apply(ConfigChange::Retire(NOTE.into())).unwrap();
         assert!(erases_note(&config));
+    }
+
+    #[test]
+    fn a_member_beside_a_variant_may_be_dropped_only_if_a_lower_schema_had_it() {
+        let [mut earlier, mut risen] = [(); 2].map(|()| app().manifest());
+        risen.classes.get_mut("till").unwrap().schema = 2;
+        let fields = &mut earlier.classes.get_mut("till").unwrap().fields;
+        *fields =
+            serde_json::from_str(&json!(fields).to_string().replace("cents", "note")).unwrap();
+        for (builds, is_dropped) in [(vec![risen.clone()], false), (vec![earlier, risen], true)] {
+            let mut config = founded();
+            builds.into_iter().for_each(|it| config.apply(ConfigChange::RecordBuild(it)).unwrap());
+            assert_eq!(json!(config.shapes_in_use())["retired"] == json!([NOTE]), is_dropped);
+        }
     }
 
     #[test]

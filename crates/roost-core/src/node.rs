@@ -257,12 +257,12 @@ impl Node {
 
     /// A turn of a runner that the driver has taken is posted to that runner.
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
-        let Self { cx, out, runners, own_runner, snapshots, .. } = self;
+        let Self { cx, out, runners, own_runner, snapshots, shards, router, .. } = self;
         cx.advance(now);
         match (turn.ticket, own_runner) {
             (Ticket::Snapshot(ticket), _) => {
                 cx.counters.turns += 1;
-                snapshots.finish_turn(cx, out, ticket, turn.result);
+                snapshots.finish_turn(cx, out, (shards, router), ticket, turn.result);
             }
             (Ticket::Watch(_), _) => unreachable!("the node runs no watch"),
             (ticket @ Ticket::Owner(..), Some(runner)) => {

@@ -167,9 +167,9 @@ impl Handler {
 impl OpenTurn {
     pub fn finish(self, result: Result<Completion, Failure>) -> FinishedTurn {
         let result = match (&self.0, result) {
-            // A snapshot read may be retried, since another build has what this one lacks.
+            // It is no answer, since another build has what this one lacks.
             (Ticket::Snapshot(_) | Ticket::Watch(_), Err(Failure::NoSuchMethod)) => {
-                Err(Problem::Unavailable)
+                Err(Problem::OldBuild)
             }
             (_, result) => Ok(result),
         };

@@ -49,7 +49,8 @@ test("after a rollback, whatever has a member that the code lacks waits and lose
 
   await world.deploy(plain);
   const waits = { code: "no_such_method" };
-  assert.deepEqual(await desk.get({ at: 1 }), { buyer: "ann" });
+  await assert.rejects(desk.get({ at: 1 }), waits);
+  assert.deepEqual(await desk.get({ at: 2 }), { buyer: "bob" });
   await assert.rejects(desk.put({ at: 1, ticket: { buyer: "cy" } }), waits);
   await assert.rejects(desk.put({ at: 4, ticket }), waits);
   await desk.put({ at: 2, ticket: { buyer: "cy" } });

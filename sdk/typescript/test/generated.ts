@@ -9,6 +9,11 @@ export interface Generated {
   value(): Json;
 }
 
+/** One type in two releases. Its values are of the newer, which has one more member somewhere. */
+export interface Grown extends Generated {
+  olderCode: string;
+}
+
 const misencoded = (name: string) => Buffer.from(name).toString("latin1");
 const NAMES = [
   ...["José", "王伟", "🎫"].flatMap((name) => [name, misencoded(name)]),
@@ -41,6 +46,37 @@ export class Generator {
     let type = depth === 0 || this.#below(5) === 0 ? this.#pick(leaves)() : this.#whole(depth - 1);
     for (let wrappers = this.#below(4); wrappers > 0; wrappers--) type = this.#wrapped(type);
     return type;
+  }
+
+  grown(depth: number): Grown {
+    const beside = this.#members(0);
+    const members = beside.code.slice(1, -1).trim();
+    const object = (more: string) => `{ ${[members, more].filter(Boolean)} }`;
+    if (depth === 0) {
+      const added = this.#wrapped(this.type(1));
+      return {
+        code: `t.object(${object(`added: ${added.code}`)})`,
+        olderCode: `t.object(${beside.code})`,
+        value: () => ({ ...beside.value(), added: added.value() }),
+      };
+    }
+    const { code, olderCode, value } = this.grown(depth - 1);
+    const [around, whole] = this.#pick<[(inner: string) => string, () => Json]>([
+      [(it) => `t.optional(${it})`, value],
+      [(it) => `t.array(${it})`, () => [value(), value()]],
+      [(it) => `t.tuple(t.int(), ${it})`, () => [1, value()]],
+      [(it) => `t.record(${it})`, () => ({ added: value(), other: value() })],
+      [
+        (it) => `t.object(${object(`inner: ${it}`)})`,
+        () => ({ ...beside.value(), inner: value() }),
+      ],
+      [
+        (it) => `t.union("é", { one: { added: t.int() }, other: { inner: ${it} } })`,
+        (): Json =>
+          this.#below(4) === 0 ? { é: "one", added: 1 } : { é: "other", inner: value() },
+      ],
+    ]);
+    return { code: around(code), olderCode: around(olderCode), value: whole };
   }
 
   #wrapped({ code, value }: Generated): Generated {

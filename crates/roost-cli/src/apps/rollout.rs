@@ -54,8 +54,8 @@ fn lacks_of(subject: &str, release: &Description, app: &TenantApp) -> Option<Str
     let missing = app.shapes.gaps_of(release).missing_with_work();
     (!missing.is_empty()).then(|| {
         format!(
-            "{subject} lacks what other releases have: {}. Work for those, and writes to rows with such \
-             a member, wait for a release that has them. `roost retire` lets a member or an argument go.",
+            "{subject} lacks what other releases have: {}. Work for those, and calls that could lose \
+             such a member, wait for a release that has them. `roost retire` lets a member or an argument go.",
             missing.join(", ")
         )
     })

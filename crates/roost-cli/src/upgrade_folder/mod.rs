@@ -102,6 +102,7 @@ impl StoppedNode {
 
     /// What the operator must know first. Fails if the node would refuse to start with this build.
     fn consequences(&self, app: &Arc<App>) -> Result<Vec<String>> {
+        app.check_types()?;
         self.config.shapes.clone().deploy(&app.description())?;
         let mut lines = Vec::new();
         for class in app.classes() {

@@ -264,6 +264,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
+        (shards, router): (&Shards, &mut Router),
         ticket: SnapshotTicket,
         result: TurnResult,
     ) {
@@ -276,6 +277,11 @@ impl Snapshots {
                 self.turns.remember(turn.question, turn.deploy, &answer);
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
+            }
+            // The owner's build may be newer.
+            (Some((reader, arrived)), Err(Problem::OldBuild)) => {
+                let read = Read::new(arrived, reader, turn.question, turn.version, false);
+                self.send_to_shard(cx, out, (shards, router), read, Some(turn.origin.location));
             }
             (Some((reader, _)), Err(problem)) => decline(cx, out, reader, problem),
             (None, _) => {}

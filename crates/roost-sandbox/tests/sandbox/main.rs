@@ -27,3 +27,4 @@ mod tenant_limits;
 mod tenants;
 mod upgrades;
 mod watched_deploys;
+mod write_backs;

@@ -4,6 +4,7 @@
 mod lacking;
 mod openapi;
 mod query;
+mod self_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};

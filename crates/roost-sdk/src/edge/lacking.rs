@@ -18,6 +18,8 @@ const MAX_BYTES_READ: usize = 4 << 20;
 pub struct Sighting<'a> {
     /// The path of a member that the type would drop.
     pub dropped: Option<&'a str>,
+    /// The same, of a stored one that a client could write back.
+    pub dropped_writable: Option<&'a str>,
     pub kept: Kept,
 }
 
@@ -36,21 +38,24 @@ pub fn search<'a, T: DeserializeOwned>(
     json: &[u8],
     declared: Option<&'static dyn Declared>,
 ) -> Sighting<'a> {
-    let mut seen = Sighting::default();
-    let Some(declared) = declared else {
-        return Sighting { dropped: find_in::<T>(gaps, json), ..seen };
-    };
+    let Some(declared) = declared else { return find_in::<T>(gaps, json) };
     // Working the shape out takes longer than this first look.
-    if let Some(path) = find_in::<Value>(gaps, json) {
-        match serde_json::from_slice(json) {
-            Ok(value) => seen.add(gaps, &value, &Place::at_root(&declared.shape())),
-            Err(_) => seen.dropped = Some(path),
-        }
-    }
+    let by_name = find_in::<Value>(gaps, json);
+    let Some(Ok(value)) = by_name.dropped.map(|_| serde_json::from_slice(json)) else {
+        return by_name;
+    };
+    let mut seen = Sighting::default();
+    seen.add(gaps, &value, &Place::at_root(&declared.shape()));
     seen
 }
 
 impl<'a> Sighting<'a> {
+    fn note_dropped(&mut self, gaps: &Gaps, path: &'a str) {
+        self.dropped.get_or_insert(path);
+        self.dropped_writable =
+            self.dropped_writable.or(gaps.is_writable_path(path).then_some(path));
+    }
+
     fn add(&mut self, gaps: &'a Gaps, value: &Value, place: &Place) {
         match value {
             Value::Array(items) => {
@@ -61,7 +66,7 @@ impl<'a> Sighting<'a> {
                 let place = place.of_members(members);
                 for (name, member) in members {
                     match gaps.lacking_input(name, member) {
-                        Some(path) if !place.surely_reads(name) => self.dropped = Some(path),
+                        Some(path) if !place.surely_reads(name) => self.note_dropped(gaps, path),
                         Some(_) if place.lists_its_members() => {
                             self.kept.listed.insert(name.clone());
                         }
@@ -109,13 +114,14 @@ pub fn was_trimmed(name: &str, given: &Value, sent: &Value) -> bool {
     }
 }
 
-/// Returns the member's path.
-fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Option<&'a str> {
+fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Sighting<'a> {
+    let mut seen = Sighting::default();
     if !gaps.lacks_any_input() {
-        return None;
+        return seen;
     }
     let Ok(value) = serde_json::from_slice::<Value>(json) else {
-        return gaps.anywhere().find_anyhow(json);
+        let dropped = gaps.anywhere().find_anyhow(json);
+        return Sighting { dropped, dropped_writable: dropped, ..seen };
     };
     let (is_readable, mut proofs) =
         (T::deserialize(&value).is_ok(), 0..=MAX_BYTES_READ / json.len());
@@ -129,13 +135,17 @@ fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Option<&'a s
         for (name, member) in members {
             let lacking =
                 gaps.lacking_input(name, member).or(gaps.anywhere().map_with(name, members));
-            if let Some(path) = lacking.filter(|_| !is_read(member)) {
-                return Some(path);
+            let is_news = |path: &&str| seen.dropped.is_none() || gaps.is_writable_path(path);
+            if let Some(path) = lacking.filter(|it| is_news(it) && !is_read(member)) {
+                seen.note_dropped(gaps, path);
+            }
+            if seen.dropped_writable.is_some() {
+                return seen;
             }
             open.push(member);
         }
     }
-    None
+    seen
 }
 
 /// A copy of `value`, with something that no plain type takes in place of `member`.

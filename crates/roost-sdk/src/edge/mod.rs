@@ -309,6 +309,10 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             } else if result.ends_with(PARTIAL_MARK) {
                 guard.bar("a result came from a row with a member that its build lacks");
             }
+            // The owner's build is newer, and the handler would answer its client without the member.
+            if let Some(path) = seen.dropped_writable {
+                return Err(Problem::old_build(Gaps::failure_at(path)));
+            }
             serde_json::from_slice(&result).map_err(|error| match gaps.is_behind() {
                 true => {
                     Problem::old_build(format_args!("another build may read a result: {error}"))

@@ -43,7 +43,7 @@ impl Problem {
         Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", "this request needs a token")
     }
 
-    pub(super) fn old_build(detail: impl Display) -> Self {
+    pub(crate) fn old_build(detail: impl Display) -> Self {
         Self { retryable: true, ..Self::new(StatusCode::SERVICE_UNAVAILABLE, "old_build", detail) }
     }
 

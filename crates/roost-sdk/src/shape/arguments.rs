@@ -25,7 +25,7 @@ impl ShapeRecord {
         }
     }
 
-    fn argument_paths(&self) -> BTreeSet<String> {
+    pub(super) fn argument_paths(&self) -> BTreeSet<String> {
         let described = self.details.iter().flat_map(DetailRecord::argument_paths);
         described.chain(paths_in(&self.classes)).collect()
     }

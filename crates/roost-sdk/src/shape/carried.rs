@@ -11,9 +11,7 @@ pub struct Carried {
     pub(crate) name: &'static str,
     /// It is the `Ok` of the argument.
     is_outcome: bool,
-    pub(super) views: Views,
-    /// It is of a deployed app.
-    pub(super) is_declared: bool,
+    pub(crate) views: Views,
 }
 
 /// Who wrote a value.
@@ -49,11 +47,11 @@ impl Obstacle {
 
 impl Carried {
     pub fn argument<T: Described>(name: &'static str, is_outcome: bool) -> Self {
-        Self { name, is_outcome, views: Views::of::<T>(), is_declared: false }
+        Self { name, is_outcome, views: Views::of::<T>() }
     }
 
     pub fn declared(name: &'static str, is_outcome: bool, declared: &'static dyn Declared) -> Self {
-        Self { name, is_outcome, views: declared.views(), is_declared: true }
+        Self { name, is_outcome, views: declared.views() }
     }
 
     pub(crate) fn effect<T: Described>() -> Self {

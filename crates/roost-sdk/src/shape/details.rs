@@ -26,7 +26,7 @@ struct Details {
     rows: BTreeMap<String, (u32, Facts)>,
     /// By the path of the method or the effect.
     work: BTreeMap<String, Facts>,
-    /// The paths of a deployed app's arguments that may be any JSON, and so have no facts. From wire
+    /// The paths of the arguments that may be any JSON, and so have no facts. From wire
     /// version 7 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     untyped_arguments: BTreeSet<String>,
@@ -68,9 +68,8 @@ impl Description {
                 &mut Restrictions::default(),
             );
         }
-        let declared = arguments.iter().filter(|it| it.is_declared);
-        let has_facts = |own: &String| facts.paths().any(|it| it == own || is_inside(it, own));
-        let untyped = declared.map(|it| format!("{path}.{}", it.name)).filter(|it| !has_facts(it));
+        let untyped = arguments.iter().map(|it| format!("{path}.{}", it.name));
+        let untyped = untyped.filter(|it| !facts.describes(it));
         self.details.untyped_arguments.extend(untyped);
         self.details.work.insert(path, facts);
     }
@@ -336,7 +335,6 @@ impl DetailRecord {
         problems.extend(self.all.entries_confused_by(&build.details, true));
         let (recorded, built) = (&self.all.restrictions, &build.details.restrictions);
         problems.extend(recorded.rows_endangered_by(built, retired));
-        problems.extend(recorded.nones_lost_by(built, retired));
         problems
     }
 
@@ -455,6 +453,11 @@ impl DetailRecord {
     /// The path of each method and effect.
     pub fn work_paths(&self) -> impl Iterator<Item = &String> {
         self.all.work.keys()
+    }
+
+    /// The same, each with the facts of its arguments.
+    pub fn work(&self) -> impl Iterator<Item = (&String, &Facts)> {
+        self.all.work.iter()
     }
 
     pub fn argument_paths(&self) -> BTreeSet<String> {

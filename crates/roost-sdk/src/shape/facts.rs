@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hazards::Hazard;
 use super::restrictions::{Kind, Restrictions};
-use super::{Grain, KeyText, Member, OTHER_MEMBERS, Shape, Views, is_long_array};
+use super::{Grain, KeyText, Member, OTHER_MEMBERS, Shape, Views, is_inside, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 /// Clones share them, since a node copies its whole configuration at each change.
@@ -150,9 +150,6 @@ impl Facts {
             is_before_catch_all: false,
             has_migrated,
         };
-        if views.rewrite.is_some() && views.read_schema.reads_none_as_some() {
-            found.add(path, "", Kind::Has(Hazard::ReadsNoneAsSome));
-        }
         self.add_at(path, "", sight, found);
     }
 
@@ -374,6 +371,19 @@ impl Facts {
 
     pub fn paths(&self) -> impl Iterator<Item = &String> {
         self.0.keys()
+    }
+
+    /// Whether there is any fact at the path or inside it. Any JSON has none.
+    pub fn describes(&self, path: &str) -> bool {
+        self.paths().any(|it| it == path || is_inside(it, path))
+    }
+
+    /// Each name under which a member is read.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.spots().flat_map(|(.., spot)| spot).filter_map(|fact| match fact {
+            Fact::Member(name) | Fact::Alias(name) => Some(&name[..]),
+            _ => None,
+        })
     }
 
     /// The paths at which some build has hidden its members.

@@ -14,6 +14,7 @@ use super::details::method_path;
 use super::facts::Lack;
 use super::place::{Place, without};
 use super::returns::Returns;
+use super::write_back::ClientArguments;
 use super::{OTHER_MEMBERS, Shape, Stray, Views, is_inside, text};
 use crate::runtime::{Call, Failure};
 
@@ -44,8 +45,11 @@ pub struct Gaps {
     /// The methods and effects for which a build with no details may have left work, and to which no
     /// build with details gives more than this one.
     pub(super) inherited_work: BTreeSet<String>,
+    pub(super) client_arguments: ClientArguments,
     /// By class.
     stored: BTreeMap<String, Names>,
+    /// Those of them that a client could write back.
+    writable: BTreeMap<String, Names>,
     retired_stored: BTreeMap<String, Names>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
     anywhere: Names,
@@ -140,12 +144,23 @@ impl Gaps {
         self.stored.get(class)
     }
 
-    pub(crate) fn is_outdated(&self, class: &str) -> bool {
-        self.outdated_classes.contains(class)
+    pub(crate) fn writable_in(&self, class: &str) -> Option<&Names> {
+        self.writable.get(class)
     }
 
-    pub(crate) fn has_migrated(&self, class: &str) -> bool {
-        self.migrated_classes.contains(class)
+    /// Whether a client could write a member of that name back to the class's rows.
+    pub(crate) fn is_writable(&self, class: &str, name: &str) -> bool {
+        self.client_arguments.may_hold(class, name)
+    }
+
+    /// Whether a member that this build lacks has the name of a stored one that a client could write back.
+    pub(crate) fn is_writable_path(&self, path: &str) -> bool {
+        let mut names = self.writable.values().flat_map(|it| it.by_name.keys());
+        names.any(|name| path.strip_suffix(name).is_some_and(|it| it.ends_with('.')))
+    }
+
+    pub(crate) fn is_outdated(&self, class: &str) -> bool {
+        self.outdated_classes.contains(class)
     }
 
     pub(crate) fn was_hidden(&self, class: &str, field: &str) -> bool {
@@ -243,7 +258,11 @@ impl Gaps {
         if let Some((method, _)) = lack.path.split_once("().").filter(|_| class.is_none()) {
             self.carried.entry(format!("{method}()")).or_default().add(lack);
         }
-        class.inspect(|&class| self.stored.entry(class.into()).or_default().add(lack));
+        let Some(class) = class else { return };
+        self.stored.entry(class.into()).or_default().add(lack);
+        if self.is_writable(class, &lack.name) {
+            self.writable.entry(class.into()).or_default().add(lack);
+        }
     }
 
     pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {

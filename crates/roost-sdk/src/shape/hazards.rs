@@ -12,13 +12,13 @@ pub enum Hazard {
     RoundsNumbers,
     /// A struct passes over unknown members, in a variant before an untagged enum's catch-all.
     TakesFromCatchAll,
-    /// A flattened option's struct requires no member.
+    /// Only a record of 0.4.0 has this. Such a build now fails [`crate::App::check_types`].
     ReadsNoneAsSome,
 }
 
 impl Hazard {
-    pub fn objection_at(self, path: &str) -> String {
-        match self {
+    pub fn objection_at(self, path: &str) -> Option<String> {
+        Some(match self {
             Self::RoundsNumbers => format!(
                 "`{path}` is stored as `Json`, and a `Value` would round its long numbers: keep \
                  `Json`, or run `roost retire {path}` first"
@@ -27,10 +27,7 @@ impl Hazard {
                 "`{path}` no longer denies unknown members, so it would take the values of a later \
                  variant and drop theirs: keep `deny_unknown_fields`, or run `roost retire {path}` first"
             ),
-            Self::ReadsNoneAsSome => format!(
-                "`{path}` has a flattened `Option` whose struct requires no member, so `None` would \
-                 be read as `Some`: flatten the struct itself, or give it a required member"
-            ),
-        }
+            Self::ReadsNoneAsSome => return None,
+        })
     }
 }

@@ -12,7 +12,7 @@ use super::excerpt::{Cut, Excerpt, around};
 use super::{Place, Shape, Views, text};
 
 /// No plain type takes this.
-const SPOILT: &str = r#"[[["\u0000"]],0]"#;
+pub(super) const SPOILT: &str = r#"[[["\u0000"]],0]"#;
 
 /// This many of a member's values are proved by reading the whole value again, and the rest by excerpts.
 const WHOLE_PROOFS: usize = 8;

@@ -4,11 +4,12 @@
 //! retirement, forgets that a type once hid its members, and retires only what a manifest shows. The
 //! cluster's list of changes still tells the first two.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::compare::Differences;
+use super::record::places;
 use super::returns::read_note;
-use super::{Manifest, Shape, ShapeRecord, is_inside};
+use super::{ClassShape, Manifest, Shape, ShapeRecord, is_inside};
 
 impl ShapeRecord {
     /// Takes into account a build that was once admitted by its manifest. Its members are in use,
@@ -33,6 +34,20 @@ impl ShapeRecord {
                     }
                 }
             }
+        }
+    }
+
+    /// Takes into account the classes of an earlier build or an import. An unknown member beside a
+    /// variant may be an entry of a map that 0.3.0 did not record, unless a lower schema had it by
+    /// name. As with [`Self::recall`], the result is for judging.
+    pub fn retire_migrated_members(&mut self, earlier: &BTreeMap<String, ClassShape>) {
+        let has_risen = |(name, was): &(&String, &ClassShape)| {
+            self.classes.get(*name).is_some_and(|is| was.schema < is.schema)
+        };
+        let had = earlier.iter().filter(has_risen).flat_map(|(name, it)| places(name, &it.fields));
+        let had = BTreeSet::from_iter(had.filter(|it| self.is_within(it, Shape::may_hide_a_map)));
+        if !had.is_empty() {
+            self.retired.extend(&had - &self.paths());
         }
     }
 

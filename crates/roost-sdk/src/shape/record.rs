@@ -48,7 +48,7 @@ pub struct ShapeRecord {
 pub struct Misfit(pub Vec<String>);
 
 impl Misfit {
-    pub(super) fn of(problems: impl IntoIterator<Item = String>) -> Result<(), Self> {
+    pub(crate) fn of(problems: impl IntoIterator<Item = String>) -> Result<(), Self> {
         let problems = Vec::from_iter(problems);
         if problems.is_empty() { Ok(()) } else { Err(Self(problems)) }
     }
@@ -79,6 +79,11 @@ impl ShapeRecord {
     /// Even a retired one, whose objects stay.
     pub fn stored_class(&self, name: &str) -> Option<&ClassShape> {
         self.classes.get(name)
+    }
+
+    /// With the retired ones.
+    pub fn classes(&self) -> &BTreeMap<String, ClassShape> {
+        &self.classes
     }
 
     /// But for the retired ones.
@@ -317,6 +322,7 @@ impl ShapeRecord {
         gaps.retired.clone_from(&self.retired);
         gaps.returns = Returns::new(&self.retired);
         gaps.hidden.extend(self.details.iter().flat_map(DetailRecord::hidden).cloned());
+        gaps.client_arguments = self.client_arguments(build);
         let mut members = self.members_lacking_from(build);
         let maps = self.details.iter().flat_map(|it| it.hidden_maps_lacking_from(build));
         members.extend(maps.map(|lack| (None, lack)));
@@ -467,7 +473,7 @@ fn fold(
 }
 
 /// The path of every field and member.
-fn places(class: &str, fields: &Fields) -> Vec<String> {
+pub(super) fn places(class: &str, fields: &Fields) -> Vec<String> {
     let places = fields.iter().flat_map(|(name, it)| it.value.places(&format!("{class}.{name}")));
     places.map(|(_, path)| path).collect()
 }

@@ -81,26 +81,14 @@ impl Restrictions {
 
     /// A sentence for each hazard that `built` has where rows were stored without it.
     pub fn rows_endangered_by(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
-        built.objections_to_hazards(|it| {
+        let is_gained = |it: &&Restriction| {
             !retired.contains(&it.path) && it.opposite().is_some_and(|it| self.0.contains(&it))
-        })
-    }
-
-    /// A sentence for each field in which only `built` would misread its own `None`.
-    pub fn nones_lost_by(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
-        built.objections_to_hazards(|it| {
-            it.kind == Kind::Has(Hazard::ReadsNoneAsSome)
-                && !self.0.contains(it)
-                && !retired.contains(&it.path)
-        })
-    }
-
-    fn objections_to_hazards(&self, counts: impl Fn(&Restriction) -> bool) -> BTreeSet<String> {
+        };
         let objection = |it: &Restriction| match it.kind {
-            Kind::Has(hazard) if counts(it) => Some(hazard.objection_at(&it.path)),
+            Kind::Has(hazard) => hazard.objection_at(&it.path),
             _ => None,
         };
-        self.0.iter().filter_map(objection).collect()
+        built.0.iter().filter(is_gained).filter_map(objection).collect()
     }
 
     /// A sentence for each member that rows with these facts may hold, and that `built` would drop.

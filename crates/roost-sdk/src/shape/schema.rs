@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use schemars::generate::SchemaSettings;
-use schemars::{JsonSchema, Schema};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
 use super::{Grain, MAX_NESTING, Member, OTHER_MEMBERS, Shape};
@@ -49,6 +49,11 @@ pub fn shape_of<T: JsonSchema>() -> Shape {
     TypeSchema::read_by::<T>(Grain::Manifest).shape(Grain::Manifest)
 }
 
+/// Whether the type has a flattened option that is never read as `None`.
+pub fn reads_none_as_some(generate: impl FnOnce(&mut SchemaGenerator) -> Value) -> bool {
+    TypeSchema::generated(SchemaSettings::default(), Grain::Detail, generate).reads_none_as_some()
+}
+
 impl TypeSchema {
     pub fn read_by<T: JsonSchema>(grain: Grain) -> Self {
         Self::of::<T>(SchemaSettings::default(), grain)
@@ -64,16 +69,23 @@ impl TypeSchema {
     }
 
     fn of<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Self {
+        Self::generated(settings, grain, |generator| {
+            let mut root = generator.subschema_for::<T>();
+            with_keys::<T>(&mut root);
+            root.to_value()
+        })
+    }
+
+    fn generated(
+        settings: SchemaSettings,
+        grain: Grain,
+        generate: impl FnOnce(&mut SchemaGenerator) -> Value,
+    ) -> Self {
         let mut generator = settings.into_generator();
         IS_IN_DETAIL.set(grain == Grain::Detail);
-        let mut root = generator.subschema_for::<T>();
-        with_keys::<T>(&mut root);
+        let root = generate(&mut generator);
         IS_IN_DETAIL.set(false);
-        Self {
-            root: root.to_value(),
-            definitions: generator.definitions().clone(),
-            is_of_rust: true,
-        }
+        Self { root, definitions: generator.definitions().clone(), is_of_rust: true }
     }
 
     pub fn shape(&self, grain: Grain) -> Shape {
@@ -171,15 +183,33 @@ pub fn mark_if_any<T: ?Sized>(schema: &mut Schema) {
 
 /// `#[data]` applies this to a type for each flattened member, whose type is `T`.
 pub fn mark_if_always_some<T: JsonSchema>(schema: &mut Schema) {
-    if !IS_IN_DETAIL.get() || !type_name::<T>().starts_with("core::option::Option<") {
+    if !IS_IN_DETAIL.get() {
         return;
     }
     // This is made without details, so a type that contains itself does not come back here.
     let shape = shape_of::<T>();
     IS_IN_DETAIL.set(true);
-    let members = shape.parts().into_iter().find_map(Shape::members);
-    if members.is_some_and(|it| it.values().all(|member| !member.required)) {
+    let is_always_some = match &shape {
+        Shape::Option(inner) => needs_no_member(inner),
+        // A schema does not tell these from their options.
+        Shape::Any | Shape::Null => type_name::<T>().contains("core::option::Option<"),
+        _ => false,
+    };
+    if is_always_some {
         schema.insert(ALWAYS_SOME.into(), true.into());
+    }
+}
+
+/// Whether the type can be flattened into an object that has nothing for it.
+fn needs_no_member(shape: &Shape) -> bool {
+    match shape {
+        Shape::Struct(members) => members.values().all(|it| !it.required),
+        Shape::Enum { variants, .. } => {
+            shape.is_untagged()
+                && variants.values().any(|it| *it != Shape::Null && needs_no_member(it))
+        }
+        Shape::Map { .. } | Shape::Any | Shape::Null | Shape::Option(_) => true,
+        _ => false,
     }
 }
 

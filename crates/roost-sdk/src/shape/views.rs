@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::describe::Described;
+use super::flattened::has_option_that_is_always_some;
 use super::ignored::{Rewrite, Risk};
 use super::schema::TypeSchema;
 use super::strays::{Stray, strays};
@@ -98,6 +99,14 @@ impl Views {
     /// What the type reads.
     pub(crate) fn shape(&self) -> &Shape {
         &self.read
+    }
+
+    /// Whether it has a flattened option that is never read as `None`.
+    pub(crate) fn reads_none_as_some(&self) -> bool {
+        self.rewrite.is_some_and(|rewrite| {
+            self.read_schema.reads_none_as_some()
+                || has_option_that_is_always_some(&self.read, rewrite)
+        })
     }
 
     pub(crate) fn has_open_enums(&self) -> bool {

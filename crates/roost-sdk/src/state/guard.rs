@@ -2,6 +2,7 @@
 //!
 //! A row is stored just as it was written. So a turn that has read or overwritten a row with such a
 //! member must change nothing and pass nothing on, and it waits for a build that has the member.
+//! It may still answer a client's read, unless the client could write the member back.
 
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
@@ -52,9 +53,11 @@ impl Guard {
             if views.is_misled_by_members {
                 self.stop_if_named(json);
             }
-            if self.met().is_none()
-                && let Some(path) = names.find(json, views.shape())
-            {
+            if let Some(path) = names.find(json, views.shape()) {
+                let writable = self.gaps.writable_in(self.class);
+                if let Some(path) = writable.and_then(|it| it.find(json, views.shape())) {
+                    stop(path.into());
+                }
                 self.met.get_or_init(|| path.into());
             }
         }
@@ -72,15 +75,23 @@ impl Guard {
                 .inspect(|it| gaps.note_unrecorded(it))
         };
         let is_back = |it: &Stray| gaps.returns.is_back(&format!("{within}{}", it.path), &it.form);
-        if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null) {
+        // 0.3.0 recorded no map beside a variant.
+        let may_be_an_entry = |it: &Stray| is_unrecorded(it) && views.is_in_open_enum(it);
+        let is_lacking = |it: &Stray| {
+            may_be_renamed(it)
+                || may_be_an_entry(it)
+                || is_back(it)
+                || is_unrecorded(it) && gaps.is_outdated(class)
+        };
+        // A record that does not show a map in a row does not show it in an argument either.
+        let bars_reads = |it: &Stray| {
+            (may_be_renamed(it) || may_be_an_entry(it)) && !it.is_null
+                || is_lacking(it) && gaps.is_writable(class, &it.name)
+        };
+        if let Some(path) = find(&bars_reads) {
             stop(path);
         }
-        let may_be_anothers = |it: &Stray| {
-            gaps.is_outdated(class) || self.may_lack_a_map(views) && views.is_in_open_enum(it)
-        };
-        if let Some(path) = find(&|it| {
-            may_be_renamed(it) || is_back(it) || is_unrecorded(it) && may_be_anothers(it)
-        }) {
+        if let Some(path) = find(&is_lacking) {
             self.met.get_or_init(|| path);
         }
     }
@@ -118,16 +129,11 @@ impl Guard {
         self.gaps.stored_in(self.class)
     }
 
-    /// 0.3.0 recorded no map beside a variant. Past schema 1, an entry looks like a member that was dropped.
-    fn may_lack_a_map(&self, views: &Views) -> bool {
-        views.has_open_enums() && !self.gaps.has_migrated(self.class)
-    }
-
     fn has_no_record_of(&self, field: &str, views: &Views) -> bool {
         let Self { class, gaps, .. } = self;
         (gaps.was_hidden(class, field)
             || gaps.is_outdated(class)
-            || self.may_lack_a_map(views)
+            || views.has_open_enums()
             || gaps.returns.has_any_in(class, field))
             && !self.is_migrating.get()
     }

@@ -103,6 +103,7 @@ enum Alarm {
 impl Host {
     pub fn new(app: App) -> Self {
         let (gaps, objects, versions, mail, effects, kept) = Default::default();
+        app.check_types().unwrap_or_else(|misfit| panic!("{misfit}"));
         let mut shapes = ShapeRecord::default();
         shapes.deploy(&app.description()).expect("any build may be the first");
         let app = Arc::new(app);
@@ -130,10 +131,13 @@ impl Host {
     }
 
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
+        app.check_types()?;
         // To a cluster, the same build again is a restart.
         if app.description() != self.app.description() {
             self.shapes.check_proposed(&app.description())?;
+            let earlier = self.shapes.clone();
             self.shapes.deploy(&app.description())?;
+            self.shapes.retire_migrated_members(earlier.classes());
         }
         for (address, object) in &mut self.objects {
             let Some(span) = app.class(&address.class).map(|it| it.expire_after) else { continue };

@@ -12,8 +12,10 @@ use futures_util::future::BoxFuture;
 use http::StatusCode;
 
 use super::{Host, World, lock};
+use crate::Failure;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::limits::{InvalidId, is_valid_id};
+use crate::runtime::Classes;
 use crate::shape::Gaps;
 
 /// A request whose handler may be waiting for a callback's answer.
@@ -79,7 +81,13 @@ impl Objects for WorldObjects {
         }
         let slot = lock(&self.host).start(&call.to, &call.call, &call.caller);
         let (is_waiting, may_wait) = (Arc::clone(&self.is_waiting), self.may_wait);
+        let app = lock(&self.host).app();
+        let methods = app.class(&call.to.class).map_or(&[][..], |it| &it.methods);
+        let has_method = methods.iter().any(|it| it.name == call.call.method);
         Box::pin(poll_fn(move |_| match slot.get() {
+            Some(Err(Failure::NoSuchMethod)) if has_method => {
+                Poll::Ready(Err(Problem::old_build("the call waits for another build")))
+            }
             Some(answer) => Poll::Ready(answer.clone().map_err(Problem::from)),
             // It needs no waker, since the test asks again after each of its steps.
             None if may_wait => {

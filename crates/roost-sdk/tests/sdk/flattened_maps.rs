@@ -267,25 +267,44 @@ fn a_rollback_erases_nothing_of_such_a_map_though_only_0_3_has_recorded_it() {
     assert_eq!(failure_after_0_3(staged::app(), json!({"Sold": 7}), None), None);
 }
 
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_nor_does_it_past_schema_1() {
-    #[derive(State)]
-    struct Shelf {
-        things: Table<u8, staged::Thing>,
-    }
-
-    #[class(schema = 2)]
-    impl Shelf {
-        #[roost(migrate)]
-        fn migrate(&mut self, _from: u32) {}
-
-        pub fn rewrite(&mut self) {
-            self.things.insert(&1, &self.things.get(&1).unwrap());
+macro_rules! risen {
+    ($thing:ty) => {{
+        #[derive(State)]
+        struct Shelf {
+            things: Table<u8, $thing>,
         }
-    }
 
+        #[class(schema = 2)]
+        impl Shelf {
+            #[roost(migrate)]
+            fn migrate(&mut self, _from: u32) {}
+
+            pub fn rewrite(&mut self) {
+                self.things.insert(&1, &self.things.get(&1).unwrap());
+            }
+        }
+
+        App::new().with_class::<Shelf>()
+    }};
+}
+
+#[test]
+fn nor_does_it_past_schema_1() {
     let row = json!({"Sold": 7, "wheelchair": "yes"});
-    let failure = failure_after_0_3(App::new().with_class::<Shelf>(), row, None);
-    assert!(failure.is_some(), "KNOWN BUG: the row is written without its entry");
+    let failure = |retired| failure_after_0_3(risen!(staged::Thing), row.clone(), retired);
+    assert_eq!(failure(None), Some(Failure::NoSuchMethod));
+    assert_eq!(failure(Some("shelf.things.wheelchair")), None);
+}
+
+shelf! { taxed, #[data] #[serde(tag = "kind")] pub enum Thing { Fee { cents: u8, tax: u8 }, Other } }
+
+#[test]
+fn a_member_that_a_lower_schema_had_by_name_is_no_entry() {
+    let world = World::new(taxed::app());
+    let row = json!({"kind": "Fee", "cents": 9, "tax": 1});
+    call(&world, "put", json!({"json": row.to_string()})).unwrap();
+    world.deploy(risen!(unit::Thing));
+    for _ in 0..2 {
+        assert_eq!(call(&world, "rewrite", json!({})), Ok(Value::Null));
+    }
 }

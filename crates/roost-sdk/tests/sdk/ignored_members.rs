@@ -14,7 +14,7 @@ use crate::shapes::assert_refused;
 /// serde reads no integer key in a flattened struct.
 #[data]
 struct Booking {
-    guests: Option<BTreeMap<u32, String>>,
+    guests: BTreeMap<u32, String>,
 }
 
 #[data]
@@ -44,7 +44,7 @@ impl Desk {
     }
 
     pub fn give(&self, guests: u32) -> Order {
-        let guests = Some((0..guests).map(|seat| (seat, "bob".into())).collect());
+        let guests = (0..guests).map(|seat| (seat, "bob".into())).collect();
         Order { booking: Some(Booking { guests }) }
     }
 

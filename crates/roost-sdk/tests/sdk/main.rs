@@ -2,6 +2,7 @@
 
 mod answers;
 mod callers;
+mod copies;
 mod describing;
 mod edge;
 mod failed_work;

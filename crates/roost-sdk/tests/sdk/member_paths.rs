@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_sdk::edge::{self, Edge, Problem, Response, Route};
-use roost_sdk::http::Request;
 use roost_sdk::serde_json::{self, Value, json};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Effect, State, Table, Turn, class, data};
@@ -37,13 +35,8 @@ macro_rules! shop {
                 }
             }
 
-            async fn copy(edge: Edge) -> Result<Response, Problem> {
-                let order = edge.call("a", Shop::CALL.get()).await?.unwrap();
-                Ok(edge::json(&edge.call("b", Shop::CALL.put(order)).await?))
-            }
-
             pub fn app() -> App {
-                App::new().with_class::<Shop>().with_route(Route::post("/copy"), copy)
+                App::new().with_class::<Shop>()
             }
         }
     };
@@ -93,7 +86,7 @@ fn a_retired_name_is_guarded_when_another_variant_takes_it() {
     world.deploy(sold_noted::app());
     send(&world, "put", &order);
     world.deploy(neither::app());
-    let args = json!({"order": stored(&world)}).to_string();
+    let args = json!({"order": {"state": "Sold", "cents": 9}}).to_string();
     assert!(world.call_json("shop", "a", "put", &args).is_err());
     world.deploy(sold_noted::app());
     assert_eq!(stored(&world), order);
@@ -119,18 +112,6 @@ fn a_member_is_retired_under_any_key_and_at_any_depth_of_a_recursion() {
     world.deploy(bare_tree::app());
     world.advance(HOUR);
     assert_eq!(stored(&world), json!({"parts": {"key": [0, {"within": [{"within": []}]}]}}));
-}
-
-#[test]
-fn an_edge_handler_does_not_write_on_what_an_old_owner_has_read_in_part() {
-    for (note, status) in [(Some(1), 503), (None, 200)] {
-        let world = World::new(gift_noted::app());
-        send(&world, "put", &json!({"gift": {"note": note}}));
-        world.deploy(unnoted::app());
-        assert_eq!(world.request(Request::post("/copy").body("").unwrap()).status(), status);
-        assert_eq!(world.exists::<unnoted::Shop>("b"), status == 200);
-        assert_eq!(stored(&world), json!({"gift": {}}), "it can still be read");
-    }
 }
 
 shop! { linked,

@@ -1,6 +1,7 @@
 //! Ordinary serde types go through deploys and rollbacks at random, and by every way that a value
 //! can travel. Each value that was acknowledged must read back as it was written, and nothing may wait
-//! while the newest build so far is running. Members are retired too, and come back.
+//! while the newest build so far is running. Members are retired too, and come back. Clients read values
+//! under one build, and write them back under another.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const SEEDS: u64 = 60;
-const STEPS: usize = 60;
+const STEPS: usize = 80;
 const HOUR: Duration = Duration::from_hours(1);
 /// Each member that later builds add to every struct, by the first build that has it.
 const ADDED: [(usize, &str); 3] = [(1, "note"), (2, "limit"), (2, "tags")];
@@ -129,6 +130,10 @@ macro_rules! depot {
                         Err(why) if why.to_string().contains("discarded") => {}
                         outcome => self.store(slot, outcome.unwrap()),
                     }
+                }
+
+                pub fn get(&self, slot: u64) -> Option<Thing> {
+                    self.things.get(&slot)
                 }
 
                 pub fn all(&self) -> String {
@@ -337,8 +342,19 @@ fn retire_all(world: &World, builds: &[Build; 3], rng: &mut Rng) -> usize {
     panic!("retiring does not free {:?}", world.failed());
 }
 
+/// How clients send back what they have read.
+#[derive(Clone, Copy, PartialEq)]
+enum WriteBack {
+    /// No method takes a thing, so no read may wait.
+    Never,
+    AsThing,
+    /// The planted bug: no argument shows the members, so reads go on without them.
+    AsText,
+}
+
 /// Returns how many calls an older build served, and how many it left to wait.
-fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
+fn run(seed: u64, builds: &[Build; 3], write_back: WriteBack) -> [usize; 2] {
+    let takes_things = write_back == WriteBack::AsThing;
     let (mut rng, newest) = (Rng::with_seed(seed), builds.len() - 1);
     let (world, mut running, mut highest) = (World::new((builds[0].app)()), 0, 0);
     if seed % 2 == 1 {
@@ -348,7 +364,8 @@ fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
     }
     // What each slot is to hold in the end, and the slots that surely hold it now.
     let (mut expected, mut settled) = (BTreeMap::<u64, Value>::new(), Vec::new());
-    let mut counts = [0; 2];
+    // What a client has read of a slot, and what the slot held then.
+    let (mut counts, mut copies) = ([0; 2], Vec::<(u64, Value, Value)>::new());
     for fresh in 0..STEPS as u64 {
         let mut call = |method: &str, args: Value| {
             let outcome = world.call_json("depot", "d", method, &args.to_string());
@@ -357,7 +374,7 @@ fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
             counts[usize::from(may_wait)] += usize::from(running < highest);
             outcome.is_ok()
         };
-        match (rng.u8(..10), rng.choice(settled.clone())) {
+        match (rng.u8(..13), rng.choice(settled.clone())) {
             (0, _) => {
                 running = rng.usize(..builds.len());
                 highest = highest.max(running);
@@ -378,6 +395,26 @@ fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
                     expected.insert(fresh, thing);
                     settled.retain(|&other| other != slot);
                     settled.extend((by == "hand").then_some(fresh));
+                }
+            }
+            (7 | 8, Some(slot)) => {
+                match world.call_json("depot", "d", "get", &json!({"slot": slot}).to_string()) {
+                    Ok(copy) => {
+                        copies.push((slot, copy.parse().unwrap(), expected[&slot].clone()));
+                    }
+                    Err(why) => assert!(takes_things && running < highest, "seed {seed}: {why}"),
+                }
+            }
+            (9, _) if write_back != WriteBack::Never && !copies.is_empty() => {
+                let (slot, copy, thing) = copies.swap_remove(rng.usize(..copies.len()));
+                let slot = if settled.contains(&slot) && rng.bool() { slot } else { fresh };
+                let is_stored = match takes_things {
+                    true => call("put_whole", json!({"slot": slot, "thing": copy})),
+                    false if running < highest => false,
+                    false => call("put", json!({"slot": slot, "json": copy.to_string()})),
+                };
+                if is_stored && expected.insert(slot, thing).is_none() {
+                    settled.push(slot);
                 }
             }
             (_, taken) => {
@@ -409,23 +446,33 @@ fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
     let found: BTreeMap<u64, third::Thing> = serde_json::from_str(&found).unwrap();
     assert!(found.keys().eq(expected.keys()), "seed {seed}: a value is lost or doubled");
     for (slot, thing) in expected {
-        assert_eq!(found[&slot], serde_json::from_value(thing).unwrap(), "seed {seed}");
+        assert_eq!(
+            found[&slot],
+            serde_json::from_value(thing).unwrap(),
+            "seed {seed}: a member is lost"
+        );
     }
     counts
 }
 
-fn run_seeds(builds: &[Build; 3], takes_things: bool) {
-    let counts = (0..SEEDS).map(|seed| run(seed, builds, takes_things));
+fn run_seeds(builds: &[Build; 3], write_back: WriteBack) {
+    let counts = (0..SEEDS).map(|seed| run(seed, builds, write_back));
     let [served, waited] = counts.fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
     assert!(served > waited && waited > 20, "older builds served {served}, and {waited} waited");
 }
 
 #[test]
 fn every_acknowledged_value_reads_back_as_written() {
-    run_seeds(&[first::BUILD, second::BUILD, third::BUILD], true);
+    run_seeds(&[first::BUILD, second::BUILD, third::BUILD], WriteBack::AsThing);
 }
 
 #[test]
 fn so_does_every_value_of_a_type_that_derives_its_own_schema() {
-    run_seeds(&[plain_first::BUILD, plain_second::BUILD, plain_third::BUILD], false);
+    run_seeds(&[plain_first::BUILD, plain_second::BUILD, plain_third::BUILD], WriteBack::Never);
+}
+
+#[test]
+#[should_panic(expected = "a member is lost")]
+fn a_read_that_leaves_out_a_member_is_caught() {
+    run_seeds(&[plain_first::BUILD, plain_second::BUILD, plain_third::BUILD], WriteBack::AsText);
 }

@@ -17,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use roost_config::{ClusterConfig, NodeFolder, files};
+use roost_process::startup::Barred;
 use roost_sdk::App;
 use roost_sdk::shape::{Description, Gaps, Misfit};
 use xxhash_rust::xxh3::Xxh3;
@@ -77,6 +78,7 @@ pub struct GapsRevision(usize, usize);
 impl Build {
     /// Fails if the folder's own configuration is enough to refuse the build.
     pub fn open(folder: &NodeFolder, app: &App) -> Result<Self> {
+        app.check_types().map_err(|misfit| Barred(misfit.into()))?;
         let description = app.description();
         let is_same = |(file, digest): (&str, String)| {
             files::read_text(&folder.path_of(file)).ok().map(|last| last == digest)
@@ -89,9 +91,7 @@ impl Build {
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
         let build = Self { name, description, start, verdict, gaps, news_heard: 0.into() };
         build.review(folder, false);
-        build
-            .refusal()
-            .map_or(Ok(build), |misfit| Err(roost_process::startup::Barred(misfit.into()).into()))
+        build.refusal().map_or(Ok(build), |misfit| Err(Barred(misfit.into()).into()))
     }
 
     /// Gives the verdict, if the configuration holds one. Returns whether there is a verdict.

@@ -1,5 +1,4 @@
 //! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
-mod copies;
 mod narrower_types;

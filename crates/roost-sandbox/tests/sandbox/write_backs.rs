@@ -1,0 +1,65 @@
+//! After a rollback, no kind of read gives a client a value that it could write back without a member.
+
+use std::time::Duration;
+
+use roost_client::{Error, Method, Target};
+use serde_json::{Value, json};
+
+use crate::deployment::{Cluster, until};
+
+/// A method takes a whole ticket, and none takes a gate.
+fn halls(more: &str) -> String {
+    r#"
+    import { app, cell, read, route, t, write } from "roost-sdk";
+    const hall = (name) => t.object({ cents: t.int(), ...(MORE && { [name]: t.optional(t.boolean()) }) });
+    const [ticket, gate] = [hall("scanned"), hall("open")];
+    class Hall {
+      ticket = cell(ticket, { cents: 0 });
+      gate = cell(gate, { cents: 0 });
+      put = write({ args: { ticket } }, ({ ticket }) => this.ticket.set(ticket));
+      unlock = write({}, () => this.gate.set({ cents: 1, open: true }));
+      getTicket = read({ returns: ticket }, () => this.ticket.get());
+      getGate = read({ returns: gate }, () => this.gate.get());
+    }
+    const show = route({ method: "GET", path: "/ticket", allow: "anyone" }, async (_, edge) =>
+      Response.json(await edge.object(Hall, "h", { trusted: true }).getTicket()));
+    export default app({ classes: { hall: Hall }, routes: [show] });
+    "#
+    .replace("MORE", more)
+}
+
+/// On a busy machine, a try may run out of time first.
+async fn is_told_to_wait(read: impl AsyncFn() -> Error) {
+    let is_told = async || read().await.problem().is_some_and(|it| it.code == "old_build");
+    until("the read is told to wait", is_told).await;
+}
+
+#[tokio::test]
+async fn a_rollback_holds_up_only_the_reads_that_a_client_could_write_back() {
+    let (cluster, newer) = (Cluster::start(&[]).await, halls("true"));
+    cluster.deploy(&halls("false"), &[]).await.unwrap();
+    cluster.deploy(&newer, &[]).await.unwrap();
+    let (hall, ticket) = (cluster.client.object("hall", "h"), json!({"cents": 9, "scanned": true}));
+    hall.call::<()>("put", &json!({"ticket": ticket})).await.unwrap();
+    hall.call::<()>("unlock", &()).await.unwrap();
+    cluster.run(&["rollback"]).await.unwrap();
+
+    let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
+    let hasty = hasty.patience(Duration::from_secs(6)).build().unwrap();
+    let seen = hasty.object("hall", "h");
+    tokio::join!(
+        is_told_to_wait(async || seen.read::<Value>("getTicket", &()).await.unwrap_err()),
+        is_told_to_wait(async || seen.snapshot::<Value>("getTicket", &()).await.unwrap_err()),
+        is_told_to_wait(async || hasty
+            .request::<Value>(Method::GET, "/ticket", &())
+            .await
+            .unwrap_err()),
+    );
+    assert_eq!(hall.call::<Value>("getGate", &()).await.unwrap().result, json!({"cents": 1}));
+
+    let mut watch = hall.watch::<Value>("getTicket", &()).unwrap();
+    let (first, deployed) = tokio::join!(watch.next(), cluster.deploy(&newer, &[]));
+    deployed.unwrap();
+    assert_eq!(first.unwrap().result, ticket);
+    cluster.stop().await;
+}

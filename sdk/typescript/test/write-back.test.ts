@@ -1,0 +1,83 @@
+// For generated pairs of types: deploy, write, roll back, read, roll forward, write back. Each step is
+// refused or loses nothing.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { App, Method } from "roost-sdk";
+import { World } from "roost-sdk/testing";
+import { Generator } from "./generated.js";
+import { entry } from "./support.js";
+
+const SEEDS = 24;
+
+type Hall = Record<"put" | "get", Method<{ row: number; given?: unknown }, object>>;
+type Halls = World<App<{ hall: new () => Hall }>>;
+
+/** The argument by which a client sends a row, and how the method and the client convert it. */
+const ARGUMENTS = {
+  typed: { type: "row", read: "given", send: (it: object) => it },
+  any: { type: "t.json()", read: "given", send: (it: object) => it },
+  text: { type: "t.string()", read: "JSON.parse(given)", send: (it: object) => JSON.stringify(it) },
+};
+
+type Argument = (typeof ARGUMENTS)[keyof typeof ARGUMENTS];
+
+const release = (code: string, { type, read }: Argument) =>
+  entry(`
+    const row = t.object({ it: ${code} });
+    class Hall {
+      rows = r.table(t.int(), row);
+      put = r.write({ args: { row: t.int(), given: ${type} } }, ({ row, given }) => this.rows.set(row, ${read}));
+      get = r.read({ args: { row: t.int() }, returns: row }, ({ row }) => this.rows.get(row));
+    }
+    export default r.app({ classes: { hall: Hall } });`);
+
+const unlessItWaits = <T>(call: Promise<T>) =>
+  call.catch((failure: Error) => void assert.match(failure.message, /no such/));
+
+/** Returns how many reads the older release served, and how many it refused. */
+async function run(argument: Argument, writesBack: boolean) {
+  const counts = { served: 0, refused: 0 };
+  for (let seed = 0; seed < SEEDS; seed++) {
+    const { code, olderCode, value } = new Generator(seed).grown(seed % 4);
+    const [older, newer] = [release(olderCode, argument), release(code, argument)];
+    await using world: Halls = await World.create(older);
+    const hall = world.object("hall", "h");
+    const put = (row: number, value: object) => hall.put({ row, given: argument.send(value) });
+    const rows = [0, 1, 2, 3, 4, 5];
+
+    await world.deploy(newer);
+    for (const row of rows) await put(row, { it: value() });
+    const written = await Promise.all(rows.map((row) => hall.get({ row })));
+    await world.deploy(older);
+    const copies = await Promise.all(rows.map((row) => unlessItWaits(hall.get({ row }))));
+    for (const copy of copies) counts[copy === undefined ? "refused" : "served"]++;
+    const writeBack = async (send: (row: number, copy: object) => Promise<unknown>) => {
+      for (const [row, copy] of copies.entries()) {
+        if (writesBack && copy !== undefined) await send(row, copy);
+      }
+    };
+    await writeBack((row, copy) => unlessItWaits(put(row, copy)));
+    await world.deploy(newer);
+    await writeBack(put);
+    const found = await Promise.all(rows.map((row) => hall.get({ row })));
+    assert.deepEqual(found, written, `seed ${seed}: a member is lost`);
+  }
+  return counts;
+}
+
+test("a client that reads under an older release and writes back loses no member", async () => {
+  for (const argument of [ARGUMENTS.typed, ARGUMENTS.any]) {
+    const { served, refused } = await run(argument, true);
+    assert.ok(served > 0 && refused > 0, `${served} reads were served, and ${refused} refused`);
+  }
+});
+
+test("an older release serves every read if the member is in no argument", async () => {
+  assert.equal((await run(ARGUMENTS.text, false)).refused, 0);
+});
+
+// The planted bug: text hides the member from the record of arguments.
+test("a read that leaves out a member is caught", async () => {
+  await assert.rejects(run(ARGUMENTS.text, true), /a member is lost/);
+});
