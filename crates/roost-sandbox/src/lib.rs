@@ -16,7 +16,7 @@ pub mod world;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use roost_sdk::App;
+use roost_sdk::{App, old_sdk};
 use wasmtime::error::Context;
 
 use self::description::Description;
@@ -76,12 +76,24 @@ impl Sandbox {
     ///
     /// Any thread with 2 MiB of stack may run its turns. Its effects and routes need a Tokio runtime.
     pub fn load(&self, folder: &Path, fetch: Arc<dyn Fetch>) -> Result<App, LoadError> {
-        self.load_from(&|name| folder.join(name), fetch)
+        self.load_checked(folder, fetch).map(|(app, _)| app)
     }
 
-    /// As [`Self::load`], with each file wherever `locate` says.
+    /// As [`Self::load`], with each file wherever `locate` says. It takes a bundle with an
+    /// [old SDK](old_sdk) too, so that the caller can learn what that declares.
     pub fn load_from(&self, locate: &Locate<'_>, fetch: Arc<dyn Fetch>) -> Result<App, LoadError> {
         self.load_described(locate, fetch).map(|(app, _)| app)
+    }
+
+    fn load_checked(
+        &self,
+        folder: &Path,
+        fetch: Arc<dyn Fetch>,
+    ) -> Result<(App, &'static Description), LoadError> {
+        let locate = |name: &str| folder.join(name);
+        let loaded = self.load_described(&locate, fetch)?;
+        old_sdk::check(&read(&locate, BUNDLE)?).map_err(|why| LoadError(why.to_string()))?;
+        Ok(loaded)
     }
 
     fn load_described(

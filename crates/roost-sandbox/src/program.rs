@@ -50,13 +50,11 @@ impl Program {
         source_map: SourceMap,
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
-            let guard = js.eval(include_str!("classes/earlier_sdk.js"), "earlier_sdk.js")?;
             js.eval(code, BUNDLE)?;
             js.run_jobs()?;
             let global = js.global()?;
             let linked = js.get_named(global, EXPORTS)?;
             wasmtime::ensure!(linked.tag() == Tag::Object, "it was not made by `roost-bundle`");
-            js.call(guard, &[linked])?;
             let exports = read_exports(js, linked)?;
             js.eval(include_str!("tasks/body.js"), "body.js").map(|_| exports)
         });

@@ -4,7 +4,7 @@ use oxc_sourcemap::{OwnedSourceMap, Token};
 use wasmtime::Result;
 
 /// The bundle's file, and its name in the engine's stacks.
-pub const BUNDLE: &str = "app.js";
+pub const BUNDLE: &str = roost_sdk::old_sdk::CODE_FILE;
 
 pub struct SourceMap {
     sources: Vec<String>,

@@ -287,7 +287,7 @@ fn load(sandbox: &mut Option<Sandbox>, folder: &Path) -> Answer<(App, &'static D
         Some(sandbox) => sandbox,
         None => sandbox.insert(Sandbox::compile(folder)?),
     };
-    Ok(sandbox.load_described(&|name| folder.join(name), Arc::new(NoFetch))?)
+    Ok(sandbox.load_checked(folder, Arc::new(NoFetch))?)
 }
 
 fn progress(call: &StartedCall<Value>, place: usize) -> Answer {

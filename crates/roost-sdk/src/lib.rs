@@ -23,6 +23,8 @@ mod json;
 #[doc(hidden)]
 pub mod lossless;
 mod marked;
+#[doc(hidden)]
+pub mod old_sdk;
 mod opaque;
 mod ordered;
 mod outcome;

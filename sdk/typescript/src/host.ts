@@ -52,8 +52,7 @@ interface Host {
   secret(name: string): string;
 
   random(): number;
-  /** A node of 0.3.0 lacks it. */
-  privateFields?(holder: object): [name: string, value: unknown][];
+  privateFields(holder: object): [name: string, value: unknown][];
   log(level: string, text: string): void;
 }
 

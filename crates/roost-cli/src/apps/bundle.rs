@@ -12,6 +12,7 @@ use futures_util::future::try_join_all;
 use roost_client::Method;
 use roost_config::{Bundle, FileHash};
 use roost_node::admin::releases::MAX_FILE_BYTES;
+use roost_sdk::old_sdk;
 use serde::{Deserialize, Serialize};
 
 use crate::remote::Remote;
@@ -78,6 +79,9 @@ impl Files {
                 contents.len(),
                 MAX_FILE_BYTES >> 20
             );
+            if name == old_sdk::CODE_FILE {
+                old_sdk::check(&contents).with_context(|| format!("cannot deploy {shown}"))?;
+            }
             files.insert(name, Contents(contents));
         }
         Ok(Self(files))

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use roost_client::Target;
 
 use super::rollout::RolledOut;
-use super::{Files, Rollout, Tenant};
+use super::{Files, Purpose, Rollout, Tenant};
 use crate::output;
 use crate::remote::Remote;
 
@@ -58,7 +58,7 @@ pub(super) async fn deploy_files(
 ) -> Result<String> {
     remote.config.require_tenant(tenant)?;
     let bundle = files.upload(remote, tenant).await?;
-    roll_out(remote, Rollout { tenant, bundle, percent, is_rollback: false }, began).await
+    roll_out(remote, Rollout { tenant, bundle, percent, purpose: Purpose::Deploy }, began).await
 }
 
 pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) -> Result<()> {
@@ -73,7 +73,8 @@ pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) ->
         None => (app.live.as_ref().filter(|_| app.trial.is_some()).or(app.earlier.last()))
             .context("there is no earlier release")?,
     };
-    let rollout = Rollout { tenant, bundle: bundle.clone(), percent: 100, is_rollback: true };
+    let rollout =
+        Rollout { tenant, bundle: bundle.clone(), percent: 100, purpose: Purpose::Rollback };
     output::print(&(roll_out(&mut remote, rollout, began).await? + "\n"))
 }
 

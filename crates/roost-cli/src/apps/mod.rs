@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::bundle::{Files, download};
-pub use self::rollout::Rollout;
+pub use self::rollout::{Purpose, Rollout};
 pub use self::watch::Saves;
 use crate::remote::Remote;
 

@@ -11,6 +11,7 @@ use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::apps;
 use roost_node::admin::releases::LoadState;
 use roost_node::exec::releases::LoadFailure;
+use roost_sdk::old_sdk::OldSdk;
 use roost_sdk::shape::Description;
 
 use super::{changes, class_names};
@@ -25,7 +26,15 @@ pub struct Rollout<'a> {
     pub tenant: &'a str,
     pub bundle: Bundle,
     pub percent: u8,
-    pub is_rollback: bool,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Deploy,
+    Rollback,
+    /// It takes a release with an old SDK too, whose data then waits for a deploy.
+    Import,
 }
 
 pub struct RolledOut {
@@ -63,7 +72,7 @@ fn lacks_of(subject: &str, release: &Description, app: &TenantApp) -> Option<Str
 
 impl Rollout<'_> {
     pub async fn describe(remote: &Remote, tenant: &str, bundle: &Bundle) -> Result<Description> {
-        Ok(load_everywhere(remote, tenant, bundle).await?.0)
+        Ok(load_everywhere(remote, tenant, bundle, Purpose::Import).await?.0)
     }
 
     /// `None` if there is no live release, or the node that is asked has not loaded it.
@@ -73,14 +82,22 @@ impl Rollout<'_> {
         app: &TenantApp,
     ) -> Option<Description> {
         match super::ask(remote, tenant, "load", app.live.as_ref()?).await {
-            Ok(LoadState::Loaded(live)) => Some(*live),
+            Ok(LoadState::Loaded(live) | LoadState::OldSdk(live)) => Some(*live),
             _ => None,
         }
     }
 
+    pub async fn live_has_old_sdk(remote: &Remote, tenant: &str) -> bool {
+        let Some(live) = remote.config.apps.get(tenant).and_then(|it| it.live.as_ref()) else {
+            return false;
+        };
+        matches!(super::ask(remote, tenant, "load", live).await, Ok(LoadState::OldSdk(_)))
+    }
+
     /// Makes the checks of [`Self::carry_out`], and returns the configuration that it would leave.
     pub async fn rehearse(&self, remote: &Remote) -> Result<ClusterConfig> {
-        let (description, _) = load_everywhere(remote, self.tenant, &self.bundle).await?;
+        let (description, _) =
+            load_everywhere(remote, self.tenant, &self.bundle, self.purpose).await?;
         let (contested, supposed) = self.suppose(&remote.config, &description)?;
         class_names::check(remote, self.tenant, &contested).await?;
         Ok(supposed)
@@ -91,7 +108,7 @@ impl Rollout<'_> {
 
         let tenant = self.tenant;
         let (description, ready) =
-            load_everywhere(remote, tenant, &self.bundle).await.context(UNCHANGED)?;
+            load_everywhere(remote, tenant, &self.bundle, self.purpose).await.context(UNCHANGED)?;
         let (contested, _) = self.suppose(&remote.config, &description).context(UNCHANGED)?;
         let record = async |remote: &mut Remote| {
             let change = self.change(&remote.config, &description).context(UNCHANGED)?;
@@ -119,7 +136,8 @@ impl Rollout<'_> {
 
     /// Fails if the cluster would refuse it.
     fn change(&self, config: &ClusterConfig, description: &Description) -> Result<AppChange> {
-        let Self { tenant, ref bundle, percent, is_rollback } = *self;
+        let Self { tenant, ref bundle, percent, purpose } = *self;
+        let is_rollback = purpose == Purpose::Rollback;
         let TenantApp { deploy: after, shapes, .. } =
             config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
@@ -143,6 +161,7 @@ async fn load_everywhere(
     remote: &Remote,
     tenant: &str,
     bundle: &Bundle,
+    purpose: Purpose,
 ) -> Result<(Description, Vec<NodeId>)> {
     let (mut loading, began) = (Vec::from_iter(remote.config.nodes()), Instant::now());
     let (mut described, mut ready, mut absence, count) = (None, Vec::new(), None, loading.len());
@@ -157,7 +176,8 @@ async fn load_everywhere(
             answering.extend(state.is_ok().then(|| remote.config.map.node(node).site));
             match state {
                 Ok(LoadState::Loading) => loading.push(node),
-                Ok(LoadState::Loaded(description)) => {
+                Ok(LoadState::OldSdk(_)) if purpose != Purpose::Import => bail!(OldSdk),
+                Ok(LoadState::Loaded(description) | LoadState::OldSdk(description)) => {
                     described = Some(*description);
                     ready.push(node);
                 }

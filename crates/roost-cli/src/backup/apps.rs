@@ -8,12 +8,13 @@ use roost_config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, P
 use roost_core::ids::NodeId;
 use roost_core::owner::backup::Filter;
 use roost_core::time::Timestamp;
+use roost_sdk::old_sdk::OldSdk;
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::put_back::Options;
 use super::running_releases::RunningReleases;
-use crate::apps::{Files, Rollout, changes, class_names};
+use crate::apps::{Files, Purpose, Rollout, changes, class_names};
 use crate::remote::Remote;
 
 /// By tenant.
@@ -186,9 +187,15 @@ pub async fn restore(
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
         admit(remote, tenant, app.shapes.clone(), options).await?;
+        let is_stopped = Rollout::live_has_old_sdk(remote, tenant).await;
         if let Some(change) = spans_change.filter(|_| !options.dry_run) {
             let behind = changes::make(remote, tenant, change).await?;
-            require_silent(remote, behind).await?;
+            if !is_stopped {
+                require_silent(remote, behind).await?;
+            }
+        }
+        if is_stopped {
+            eprintln!("The app of `{tenant}` gets 503, since {OldSdk}.");
         }
         if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
             eprintln!("{lacks}");
@@ -226,7 +233,8 @@ async fn rehearse<'a>(
     let (mut supposed, mut rollout) = (remote.config.clone(), None);
     if let Some(files) = app.release_for(&remote.config, tenant) {
         let bundle = files.upload(remote, tenant).await?;
-        let rollout = rollout.insert(Rollout { tenant, bundle, percent: 100, is_rollback: false });
+        let rollout =
+            rollout.insert(Rollout { tenant, bundle, percent: 100, purpose: Purpose::Import });
         supposed = rollout.rehearse(remote).await?;
     } else {
         check_keys(remote, tenant, app).await?;

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use roost_config::{CONFIG_FILE, ClusterConfig, DEFAULT_AUDIENCE, SETTINGS_FILE, Settings, files};
 use roost_core::codec::OLDEST_WIRE_VERSION;
+use roost_node::exec::releases::tenants_with_old_sdk;
 use roost_sdk::App;
+use roost_sdk::old_sdk::OldSdk;
 
 use crate::output;
 
@@ -110,6 +112,9 @@ impl StoppedNode {
                 let (class, span) = (class.name, humantime::format_duration(span));
                 format!("Each `{class}` that has had no write for {span} will be deleted.")
             }));
+        }
+        for tenant in tenants_with_old_sdk(&self.folder, &self.config) {
+            lines.push(format!("The app of `{tenant}` will get 503, since {OldSdk}."));
         }
         for key in &self.config.token_keys {
             if self.config.required_audience(key) != key.audience.as_deref() {

@@ -26,6 +26,8 @@ pub enum LoadState {
     Loading,
     Loaded(Box<Description>),
     Failed(LoadFailure),
+    /// No node will run it, but an import may record it. From wire version 8 on.
+    OldSdk(Box<Description>),
 }
 
 /// Whether the cluster has each of the files. Those that it has are kept for the deploy.
@@ -62,7 +64,13 @@ pub(super) async fn download(node: &Control, hash: FileHash) -> Result<String, P
 
 pub(super) async fn load(node: &Control, tenant: &str, bundle: Bundle) -> LoadState {
     match timeout(LOAD_WAIT, release_loading::load(node, tenant, &bundle)).await {
-        Ok(Ok(app)) => LoadState::Loaded(app.description().into()),
+        Ok(Ok(loaded)) => match loaded.runnable() {
+            Ok(app) => LoadState::Loaded(app.description().into()),
+            Err(_) if node.folder().glance().map.wire_8_in_force() => {
+                LoadState::OldSdk(loaded.declared.description().into())
+            }
+            Err(why) => LoadState::Failed(why),
+        },
         Ok(Err(why)) => LoadState::Failed(why),
         Err(_) => LoadState::Loading,
     }

@@ -94,7 +94,7 @@ async fn load_if_usable(
         Err(why @ LoadFailure::NoFiles(_)) if !is_lost(node, bundle).await? => {
             Err(Problem::new(503, "unavailable", why))
         }
-        loaded => Ok(loaded.ok()),
+        loaded => Ok(loaded.ok().map(|it| it.declared)),
     }
 }
 

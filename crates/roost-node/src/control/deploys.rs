@@ -59,7 +59,9 @@ async fn switch_to(node: &Control, config: &Arc<ClusterConfig>) {
 async fn load_all(node: Control, tenant: String, bundles: Vec<Bundle>) {
     let (failures, mut pause) = (&node.exec.releases.failures, FIRST_PAUSE);
     for bundle in &bundles {
-        while let Err(why) = release_loading::load(&node, &tenant, bundle).await {
+        while let Err(why) =
+            release_loading::load(&node, &tenant, bundle).await.and_then(|it| it.runnable())
+        {
             tracing::warn!(
                 tenant,
                 why = why.to_string(),

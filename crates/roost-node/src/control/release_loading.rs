@@ -6,19 +6,18 @@ use anyhow::{Context, Result};
 use futures_util::future::{FutureExt, try_join_all};
 use roost_config::{Bundle, FileHash};
 use roost_process::side_thread;
-use roost_sdk::App;
 use tokio::sync::oneshot;
 
 use super::release_files;
 use crate::control::Control;
-use crate::exec::releases::{LoadFailure, Tenant};
+use crate::exec::releases::{LoadFailure, Loaded, Tenant};
 
 pub const MAX_FILES: usize = 16;
 /// Compiling takes seconds. Where calls want the same core, it then gets a quarter of it.
 const NICENESS: i32 = 5;
 
 /// It goes on if the caller leaves.
-pub async fn load(node: &Control, tenant: &str, bundle: &Bundle) -> Result<Arc<App>, LoadFailure> {
+pub async fn load(node: &Control, tenant: &str, bundle: &Bundle) -> Result<Loaded, LoadFailure> {
     let start = || {
         let tenant = node.exec.releases.tenant(tenant);
         let task = tokio::spawn(fetch_and_load(node.clone(), tenant, bundle.clone()));
@@ -31,7 +30,7 @@ async fn fetch_and_load(
     node: Control,
     tenant: Arc<Tenant>,
     bundle: Bundle,
-) -> Result<Arc<App>, LoadFailure> {
+) -> Result<Loaded, LoadFailure> {
     if bundle.0.len() > MAX_FILES {
         return Err(LoadFailure::Unusable(format!("a release has at most {MAX_FILES} files")));
     }
@@ -48,7 +47,7 @@ pub fn forget_unused(node: &Control) {
     node.exec.releases.loader.forget_others(&in_use);
 }
 
-async fn load_aside(node: Control, bundle: Bundle) -> Result<Arc<App>> {
+async fn load_aside(node: Control, bundle: Bundle) -> Result<Loaded> {
     let (done, loaded) = oneshot::channel();
     side_thread::spawn("load", move || {
         let _ = rustix::process::nice(NICENESS);

@@ -59,6 +59,7 @@ class Listing {
 
 function refuseState(path: string, value: unknown): void {
   if (typeof value === "function") return;
+  // Nodes know an SDK of 0.4.0 or later by this message: see `old_sdk.rs`.
   throw new TypeError(
     `\`${path}\` would be forgotten after each turn: make it a cell with a plain name, or a constant outside the class`,
   );
@@ -66,7 +67,7 @@ function refuseState(path: string, value: unknown): void {
 
 /** Refuses state in its `#` fields and in `others`. To assign it a property then throws. */
 function seal(name: string, holder: object, others: [string, unknown][]): void {
-  for (const [member, value] of [...(host.privateFields?.(holder) ?? []), ...others]) {
+  for (const [member, value] of [...host.privateFields(holder), ...others]) {
     refuseState(`${name}.${member}`, value);
   }
   Object.freeze(holder);

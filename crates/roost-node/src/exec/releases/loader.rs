@@ -4,14 +4,15 @@
 //! many ask for it.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
-use roost_config::{Bundle, FileHash, NodeFolder, files};
+use roost_config::{Bundle, ClusterConfig, FileHash, NodeFolder, files};
 use roost_sdk::App;
+use roost_sdk::old_sdk::{self, CODE_FILE, OldSdk};
 use serde::{Deserialize, Serialize};
 
 use self::engine::Engines;
@@ -20,7 +21,7 @@ use self::engine::Engines;
 const FOLDER: &str = "releases";
 /// Besides those in use: the ones that are about to be deployed, or have just been replaced.
 const RECENT_KEPT: usize = 4;
-type Loading = Shared<BoxFuture<'static, Result<Arc<App>, LoadFailure>>>;
+type Loading = Shared<BoxFuture<'static, Result<Loaded, LoadFailure>>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +31,39 @@ pub enum LoadFailure {
     NoFiles(String),
     #[error("{0}")]
     Unusable(String),
+}
+
+/// A release with an old SDK is loaded too, since whatever replaces it must keep its keys and spans.
+#[derive(Clone)]
+pub struct Loaded {
+    /// To be read, and not run.
+    pub declared: Arc<App>,
+    has_old_sdk: bool,
+}
+
+impl Loaded {
+    pub fn runnable(&self) -> Result<Arc<App>, LoadFailure> {
+        match self.has_old_sdk {
+            true => Err(LoadFailure::Unusable(OldSdk.to_string())),
+            false => Ok(Arc::clone(&self.declared)),
+        }
+    }
+}
+
+/// The tenants that run a release with an old SDK, as far as the files in a node's folder show.
+pub fn tenants_with_old_sdk(node_folder: &Path, config: &ClusterConfig) -> Vec<String> {
+    let is_old = |bundle| has_old_sdk(&node_folder.join(FOLDER), bundle).unwrap_or(false);
+    let apps = config.apps.iter().filter(|(_, app)| app.running().any(is_old));
+    apps.map(|(tenant, _)| tenant.clone()).collect()
+}
+
+fn has_old_sdk(folder: &Path, bundle: &Bundle) -> std::io::Result<bool> {
+    let code = std::fs::read(path_of(folder, bundle, CODE_FILE))?;
+    Ok(old_sdk::check(&code).is_err())
+}
+
+fn path_of(folder: &Path, bundle: &Bundle, name: &str) -> PathBuf {
+    folder.join(bundle.0.get(name).map_or("", FileHash::as_str))
 }
 
 pub struct Loader {
@@ -52,33 +86,35 @@ impl Loader {
     pub async fn join_or(
         &self,
         bundle: &Bundle,
-        start: impl FnOnce() -> BoxFuture<'static, Result<Arc<App>, LoadFailure>>,
-    ) -> Result<Arc<App>, LoadFailure> {
+        start: impl FnOnce() -> BoxFuture<'static, Result<Loaded, LoadFailure>>,
+    ) -> Result<Loaded, LoadFailure> {
         let loading = self.find_or_add(bundle, start);
         let loaded = loading.clone().await;
         loaded.inspect_err(|_| self.recent.lock().retain(|(_, it)| !it.ptr_eq(&loading)))
     }
 
     /// From the node's own files, on this thread.
-    pub fn load_local(&self, bundle: &Bundle) -> Result<Arc<App>> {
+    pub fn load_local(&self, bundle: &Bundle) -> Result<Loaded> {
         for hash in bundle.0.values() {
             ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
         }
-        let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
-        let app = Arc::new(self.engines.load(bundle, &locate)?);
-        drop(self.find_or_add(bundle, || std::future::ready(Ok(Arc::clone(&app))).boxed()));
-        Ok(app)
+        let declared =
+            self.engines.load(bundle, &|name| path_of(&self.folder, bundle, name))?.into();
+        let loaded = Loaded { declared, has_old_sdk: has_old_sdk(&self.folder, bundle)? };
+        drop(self.find_or_add(bundle, || std::future::ready(Ok(loaded.clone())).boxed()));
+        Ok(loaded)
     }
 
+    /// `None` unless it is loaded, and may run.
     pub fn loaded(&self, bundle: &Bundle) -> Option<Arc<App>> {
         let loading = self.recent.lock().iter().find(|(known, _)| known == bundle)?.1.clone();
-        loading.now_or_never()?.ok()
+        loading.now_or_never()?.ok()?.runnable().ok()
     }
 
     fn find_or_add(
         &self,
         bundle: &Bundle,
-        start: impl FnOnce() -> BoxFuture<'static, Result<Arc<App>, LoadFailure>>,
+        start: impl FnOnce() -> BoxFuture<'static, Result<Loaded, LoadFailure>>,
     ) -> Loading {
         let mut recent = self.recent.lock();
         if let Some((_, loading)) = recent.iter().find(|(known, _)| known == bundle) {

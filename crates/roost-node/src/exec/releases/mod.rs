@@ -26,8 +26,8 @@ use roost_sdk::runtime::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-pub use self::loader::LoadFailure;
 use self::loader::Loader;
+pub use self::loader::{LoadFailure, Loaded, tenants_with_old_sdk};
 pub use self::running::Usage;
 pub(crate) use self::running::{Running, Tenant};
 use self::serving::Serving;

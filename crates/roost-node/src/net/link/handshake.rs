@@ -12,7 +12,7 @@ use roost_core::time::Instant;
 use roost_process::listen;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -116,17 +116,21 @@ async fn greet(
     stream.flush().await?;
 
     let versions = versions.agree(&mut stream).await?;
-    let length = stream.read_u32_le().await?;
-    ensure!(length <= MAX_HELLO_BYTES, "node {peer} sent a hello of {length} bytes");
-    let mut hello = vec![0; length as usize];
-    stream.read_exact(&mut hello).await?;
-    let hello: Hello = codec::decode(&hello)?;
+    let hello = read_hello(&mut stream).await?;
     check_schemas(peer, &schemas, &hello.schemas)?;
     node.informed.on_peer(peer, hello.config_version.changes);
     let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
     set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
     SockRef::from(stream.get_ref().0).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     Ok(Box::new(Connection::new(stream, node.me(), peer, versions, hello)?))
+}
+
+pub(super) async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<Hello> {
+    let length = stream.read_u32_le().await?;
+    ensure!(length <= MAX_HELLO_BYTES, "the peer sent a hello of {length} bytes");
+    let mut hello = vec![0; length as usize];
+    stream.read_exact(&mut hello).await?;
+    Ok(codec::decode(&hello)?)
 }
 
 /// A rolling upgrade needs neighbouring schema versions to run side by side. A wider gap is a node

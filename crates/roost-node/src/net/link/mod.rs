@@ -22,7 +22,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use early_news::tell_neighbours;
+pub use early_news::{config_of_older_peer, tell_neighbours};
 pub use fault_sync::{save_faults, take_up_missed_faults};
 use foldhash::HashMap;
 use futures_util::task::AtomicWaker;
