@@ -33,7 +33,9 @@ A handler that reads such a row and then writes waits, even if it writes nothing
 
 `known_bug_a_clients_copy_of_a_value_keeps_the_members_that_the_build_lacks` shows what is not guarded.
 
-## Why a client's copy stays unguarded
+## Why a client's copy stayed unguarded
+
+0.5.0 [took the last option after all](../reads-that-could-be-written-back.md).
 
 Only the last of these was built. The rest is by reasoning.
 

@@ -1,6 +1,6 @@
 # A flattened `None` was read as `Some`
 
-**Open.** Found by reasoning, by the model that fixed [flattened options](flattened-option-loses-data.md).
+**Closed** by [refusing such builds](../reads-that-could-be-written-back.md#flattened-options). What follows is how it stood in 0.4.0. Found by reasoning, by the model that fixed [flattened options](flattened-option-loses-data.md).
 
 **How it showed.** A `#[serde(flatten)] Option` of a struct with only optional members was stored as `None`, and read as `Some` of an empty struct.
 

@@ -21,6 +21,6 @@ Both now wait. After such a rollback, any unknown member of that struct counts a
 There, a write now waits if it meets any unknown member inside an enum that is flattened or has a tag, and `roost retire` takes such names.
 For a type with such an enum, each read or overwrite of a row costs one more parse and write. That was not timed. A member that an earlier build only wrote there needs retiring too.
 
-**Left.** Past schema 1, the same wait would stop the writes of right apps as they upgrade, if a migration has dropped a required member of a variant and left the rows. It was not built, and a `known_bug_` test shows the loss.
+**Left.** Past schema 1, the same wait would stop the writes of right apps as they upgrade, if a migration has dropped a required member of a variant and left the rows. 0.5.0 [tells those members apart](../reads-that-could-be-written-back.md#entries-beside-a-variant).
 
 **Tests.** `flattened_maps` in the SDK. Four failed without the fix, and the fifth is a control.
