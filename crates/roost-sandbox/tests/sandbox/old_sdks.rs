@@ -63,7 +63,7 @@ async fn assert_waits_for_a_deploy(cluster: &Cluster) {
     })
     .await;
     let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
-    let hasty = hasty.patience(std::time::Duration::from_secs(6)).build().unwrap();
+    let hasty = hasty.without_retries().build().unwrap();
     until("a call is told to wait", async || {
         let error = hasty.object("desk", "d").call::<u8>("get", &()).await.unwrap_err();
         error.problem().is_some_and(|it| it.code == "old_build")

@@ -1,7 +1,5 @@
 //! After a rollback, no kind of read gives a client a value that it could write back without a member.
 
-use std::time::Duration;
-
 use roost_client::{Error, Method, Target};
 use serde_json::{Value, json};
 
@@ -45,7 +43,7 @@ async fn a_rollback_holds_up_only_the_reads_that_a_client_could_write_back() {
     cluster.run(&["rollback"]).await.unwrap();
 
     let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
-    let hasty = hasty.patience(Duration::from_secs(6)).build().unwrap();
+    let hasty = hasty.without_retries().build().unwrap();
     let seen = hasty.object("hall", "h");
     tokio::join!(
         is_told_to_wait(async || seen.read::<Value>("getTicket", &()).await.unwrap_err()),
