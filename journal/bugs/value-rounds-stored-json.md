@@ -16,3 +16,6 @@ Seen once by a model tester of apps, among [pairs of types](narrower-type-admitt
 **Cost.** After a change from `Value` to `Json`, a rollback needs `roost retire` too. Like all restrictions, it begins at `finish-upgrade`. No turn pays.
 
 **Tests.** The last two in `narrower_types.rs` in the SDK.
+
+**Waiting work was still rounded,** as a model's later reading found: restrictions are of rows alone. To record them for arguments would make an unchanged program a new build at its upgrade.
+So work whose type has a `Value` is now compared digit by digit with what that type writes back, and is kept if a long number would change. The test is the last in `misread_work.rs`.

@@ -126,7 +126,7 @@ impl Carried {
             name => format!("{}.{name}", work()),
         };
         let lacking = match author {
-            Author::Build if self.views.may_misread && self.views.keeps(json) => return None,
+            Author::Build if self.views.surely_reads(json) => return None,
             Author::Build => self.find_lacking(&work, within, json, gaps),
             _ if gaps.anywhere().is_empty() => None,
             _ => gaps.anywhere().find_read_by(json, &self.views).map(String::from),

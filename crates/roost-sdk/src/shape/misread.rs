@@ -1,10 +1,12 @@
 //! Tells whether a Rust type reads waiting work as another value than some build wrote.
 //!
 //! serde fills a struct from an array by position, reads any unknown word as `#[serde(other)]`, and
-//! gives an untagged enum's float or set what it can only round or thin out. A type may also convert
-//! an old form on purpose, so no other change counts.
+//! gives a `Value`, or an untagged enum's float or set, what it can only round or thin out. A type may
+//! also convert an old form on purpose, so no other change counts.
 
 use std::collections::BTreeMap;
+
+use serde_json::Value;
 
 use super::excerpt::around;
 use super::ignored::Rewrite;
@@ -18,6 +20,11 @@ const NO_WORD: &str = r#""\u0000""#;
 const MAX_PROOFS: usize = 64;
 
 impl Views {
+    /// A quick test, which compares numbers only as a `Value` holds them.
+    pub(super) fn surely_reads(&self, json: &[u8]) -> bool {
+        self.may_misread && !self.may_round && self.keeps(json)
+    }
+
     pub(super) fn misreads(&self, json: &[u8], author: Author) -> bool {
         let search = || {
             let (whole, rewrite) = (str::from_utf8(json).ok()?, self.rewrite?);
@@ -84,8 +91,12 @@ impl<'a> Search<'a> {
         }
         let is_float =
             |it: &Shape| matches!(it, Shape::Number(it) if it == "double" || it == "float");
-        is_untagged
-            && place.may_be(is_float)
+        let is_long = || {
+            let held = serde_json::from_str::<Value>(given);
+            held.is_ok_and(|it| !are_equal_numbers(given, &it.to_string()))
+        };
+        (is_untagged && place.may_be(is_float)
+            || is_from_a_build && self.views.may_round && is_long())
             && [given, kept].iter().all(|it| it.parse::<f64>().is_ok())
             && !are_equal_numbers(given, kept)
     }

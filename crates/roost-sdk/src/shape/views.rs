@@ -32,8 +32,10 @@ pub struct Views {
     pub(crate) is_misled_by_members: bool,
     /// It has an untagged enum, which reads a value as the first variant that will take it.
     pub(crate) may_confuse_variants: bool,
-    /// It is a Rust type with a struct or an enum, which serde may fill from a value of another type.
+    /// It is a Rust type that serde may fill from a value of another type.
     pub(super) may_misread: bool,
+    /// It has a `Value`, which rounds the long numbers that another build's `Json` has kept.
+    pub(super) may_round: bool,
     /// The paths of a Rust type's enums beside whose variants another build may have had a map.
     open_enums: Vec<String>,
 }
@@ -52,10 +54,12 @@ impl Views {
         let (read, written) =
             (TypeSchema::read_by::<T>(Grain::Detail), TypeSchema::written_by::<T>());
         let views = Self::new(read, written, Box::new(keeps));
-        let may_misread = views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
+        let may_round = views.read_schema.shape(Grain::Exactness).has(&|it| *it == Shape::Any);
+        let may_misread =
+            may_round || views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
         let places = views.read.places("").into_iter();
         let open_enums = places.filter(|it| it.0.may_hide_a_map()).map(|it| it.1).collect();
-        Self { rewrite: Some(rewrite), may_misread, open_enums, ..views }
+        Self { rewrite: Some(rewrite), may_misread, may_round, open_enums, ..views }
     }
 
     /// Makes each type's views only once.
@@ -84,6 +88,7 @@ impl Views {
         Self {
             rewrite: None,
             may_misread: false,
+            may_round: false,
             open_enums: Vec::new(),
             risk: Risk::of(&read, &written),
             read_schema,

@@ -253,3 +253,17 @@ fn a_visitor_leaves_under_a_build_that_reads_it_as_its_own_did() {
     assert_eq!(leave(room!(Renamed), room!(Aliased), r#""Lost""#).unwrap(), "Declined");
     assert_eq!(leave(room!(BTreeSet<u32>), room!(Loose), "[5,5]").unwrap(), "Set({5})");
 }
+
+#[test]
+fn work_whose_long_number_a_value_would_round_is_kept() {
+    use roost_sdk::Json;
+    use roost_sdk::serde_json::Value;
+
+    let long = "0.123456789012345678901234567890";
+    for about in [long.into(), format!(r#"{{"ids":[1,{long}]}}"#)] {
+        let why = ring(clock!(Json), clock!(Value), &about).unwrap_err();
+        assert!(why.contains("as another value"), "{why}");
+        assert!(ring(clock!(Value), clock!(Value), &about).is_ok());
+    }
+    assert!(ring(clock!(Json), clock!(Value), r#"{"b":1e2,"a":[0.10,7]}"#).is_ok());
+}
