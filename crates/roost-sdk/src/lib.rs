@@ -22,7 +22,6 @@ pub mod guest;
 mod json;
 #[doc(hidden)]
 pub mod lossless;
-mod marked;
 #[doc(hidden)]
 pub mod old_sdk;
 mod opaque;

@@ -11,25 +11,39 @@ use std::any::type_name;
 use std::fmt::Display;
 use std::sync::LazyLock;
 
-use serde::ser::{self, Serialize, Serializer};
+use serde::ser::{self, Serialize, SerializeStruct, Serializer};
 use serde_json::{Value, json};
+
+use crate::lossless::{RAW_JSON, somes_around_null};
 
 /// Sorts the value's randomly ordered tables, at any depth.
 pub struct Ordered<T>(pub T);
 
 impl<T: Serialize> Serialize for Ordered<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Sorting::<_, false>(&self.0).serialize(serializer)
+        Sorting::<_, RANDOM_TABLES>(&self.0).serialize(serializer)
     }
 }
 
 /// Also sorts heaps, and tables with no random seed. It is for comparing values, and is never stored.
 pub fn comparable<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
-    Sorting::<_, true>(value)
+    Sorting::<_, ALL_TABLES>(value)
 }
 
-/// A value, a serializer, or a container that is being written. `ALL` is for [`comparable`].
-struct Sorting<T, const ALL: bool>(T);
+/// As [`Ordered`], and it also shows each `Some` around a null, which JSON leaves out.
+pub fn marked<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
+    Sorting::<_, MARKED>(value)
+}
+
+/// Comes before a null, once for each `Some` around it.
+pub const SOME: &str = "\t";
+
+const RANDOM_TABLES: u8 = 0;
+const ALL_TABLES: u8 = 1;
+const MARKED: u8 = 2;
+
+/// A value, a serializer, or a container that is being written. `MODE` is one of the three above.
+struct Sorting<T, const MODE: u8>(T);
 
 /// To serde a set is a list, so only its type's name says that its order means nothing.
 fn must_be_sorted<T>(even_if_fixed: bool) -> bool {
@@ -55,9 +69,9 @@ fn rank(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).unwrap_or_default()
 }
 
-impl<T: Serialize, const ALL: bool> Serialize for Sorting<T, ALL> {
+impl<T: Serialize, const MODE: u8> Serialize for Sorting<T, MODE> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Sorting::<_, ALL>(serializer))
+        self.0.serialize(Sorting::<_, MODE>(serializer))
     }
 }
 
@@ -75,23 +89,23 @@ macro_rules! leaves {
 macro_rules! wrappers {
     ($($method:ident($($name:ident: $kind:ty),*)),*) => {$(
         fn $method<T: Serialize + ?Sized>(self, $($name: $kind,)* it: &T) -> Result<S::Ok, S::Error> {
-            self.0.$method($($name,)* &Sorting::<_, ALL>(it))
+            self.0.$method($($name,)* &Sorting::<_, MODE>(it))
         }
     )*};
 }
 
 macro_rules! containers {
     ($($method:ident($($name:ident: $kind:ty),*) -> $state:ident;)*) => {$(
-        type $state = Sorting<S::$state, ALL>;
+        type $state = Sorting<S::$state, MODE>;
 
         #[inline]
         fn $method(self $(, $name: $kind)*) -> Result<Self::$state, S::Error> {
-            self.0.$method($($name),*).map(Sorting::<_, ALL>)
+            self.0.$method($($name),*).map(Sorting::<_, MODE>)
         }
     )*};
 }
 
-impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
+impl<S: Serializer, const MODE: u8> Serializer for Sorting<S, MODE> {
     type Ok = S::Ok;
     type Error = S::Error;
 
@@ -103,7 +117,7 @@ impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
         serialize_i8(it: i8), serialize_i16(it: i16), serialize_i32(it: i32), serialize_i64(it: i64),
         serialize_u128(it: u128), serialize_i128(it: i128));
 
-    wrappers!(serialize_some(), serialize_newtype_struct(name: Name),
+    wrappers!(serialize_newtype_struct(name: Name),
         serialize_newtype_variant(name: Name, index: u32, variant: Name));
 
     containers! {
@@ -115,10 +129,19 @@ impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
         serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
     }
 
-    type SerializeMap = OrderedMap<S::SerializeMap, ALL>;
+    type SerializeMap = OrderedMap<S::SerializeMap, MODE>;
 
     fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
         Ok(OrderedMap { map: self.0.serialize_map(length)?, unsorted: Vec::new() })
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, it: &T) -> Result<S::Ok, S::Error> {
+        let Some(inner) = (MODE == MARKED).then(|| somes_around_null(it)).flatten() else {
+            return self.0.serialize_some(&Sorting::<_, MODE>(it));
+        };
+        let mut raw = self.0.serialize_struct(RAW_JSON, 1)?;
+        raw.serialize_field(RAW_JSON, &(SOME.repeat(inner + 1) + "null"))?;
+        raw.end()
     }
 
     fn collect_str<T: Display + ?Sized>(self, it: &T) -> Result<S::Ok, S::Error> {
@@ -126,8 +149,8 @@ impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
     }
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<S::Ok, S::Error> {
-        let items = items.into_iter().map(Sorting::<_, ALL>);
-        if !must_be_sorted::<I>(ALL) {
+        let items = items.into_iter().map(Sorting::<_, MODE>);
+        if !must_be_sorted::<I>(MODE == ALL_TABLES) {
             return self.0.collect_seq(items);
         }
         let mut items = Vec::from_iter(items);
@@ -139,12 +162,12 @@ impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
         self,
         entries: I,
     ) -> Result<S::Ok, S::Error> {
-        let entries = entries.into_iter().map(|(key, value)| (key, Sorting::<_, ALL>(value)));
-        if !must_be_sorted::<I>(ALL) {
+        let entries = entries.into_iter().map(|(key, value)| (key, Sorting::<_, MODE>(value)));
+        if !must_be_sorted::<I>(MODE == ALL_TABLES) {
             return self.0.collect_map(entries);
         }
         let mut entries = Vec::from_iter(entries);
-        entries.sort_by_cached_key(|(key, _)| rank(&Sorting::<_, ALL>(key)));
+        entries.sort_by_cached_key(|(key, _)| rank(&Sorting::<_, MODE>(key)));
         self.0.collect_map(entries)
     }
 }
@@ -153,13 +176,13 @@ impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
 static VALUES_KEEP_ORDER: LazyLock<bool> =
     LazyLock::new(|| json!({"b": 0, "a": 0}).to_string().starts_with(r#"{"b""#));
 
-struct OrderedMap<M, const ALL: bool> {
+struct OrderedMap<M, const MODE: u8> {
     map: M,
     /// The members of a [`Value`], which wait here until the last has come.
     unsorted: Vec<(Value, Value)>,
 }
 
-impl<M: ser::SerializeMap, const ALL: bool> OrderedMap<M, ALL> {
+impl<M: ser::SerializeMap, const MODE: u8> OrderedMap<M, MODE> {
     fn write_unsorted(&mut self) -> Result<(), M::Error> {
         self.unsorted.sort_by(|one, other| one.0.as_str().cmp(&other.0.as_str()));
         self.unsorted.drain(..).try_for_each(|(name, mut value)| {
@@ -169,7 +192,7 @@ impl<M: ser::SerializeMap, const ALL: bool> OrderedMap<M, ALL> {
     }
 }
 
-impl<M: ser::SerializeMap, const ALL: bool> ser::SerializeMap for OrderedMap<M, ALL> {
+impl<M: ser::SerializeMap, const MODE: u8> ser::SerializeMap for OrderedMap<M, MODE> {
     type Ok = M::Ok;
     type Error = M::Error;
 
@@ -189,11 +212,11 @@ impl<M: ser::SerializeMap, const ALL: bool> ser::SerializeMap for OrderedMap<M, 
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), M::Error> {
         self.write_unsorted()?;
-        self.map.serialize_key(&Sorting::<_, ALL>(key))
+        self.map.serialize_key(&Sorting::<_, MODE>(key))
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), M::Error> {
-        self.map.serialize_value(&Sorting::<_, ALL>(value))
+        self.map.serialize_value(&Sorting::<_, MODE>(value))
     }
 
     fn end(mut self) -> Result<M::Ok, M::Error> {
@@ -204,12 +227,12 @@ impl<M: ser::SerializeMap, const ALL: bool> ser::SerializeMap for OrderedMap<M, 
 
 macro_rules! parts {
     ($($state:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
-        impl<S: ser::$state, const ALL: bool> ser::$state for Sorting<S, ALL> {
+        impl<S: ser::$state, const MODE: u8> ser::$state for Sorting<S, MODE> {
             type Ok = S::Ok;
             type Error = S::Error;
 
             $(fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
-                self.0.$method($($name,)? &Sorting::<_, ALL>(part))
+                self.0.$method($($name,)? &Sorting::<_, MODE>(part))
             })*
 
             #[inline]

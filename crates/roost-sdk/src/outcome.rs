@@ -18,12 +18,12 @@ use serde_json::value::RawValue;
 
 use self::integer_keys::IntegerKey;
 use crate::lossless::RAW_JSON;
-use crate::marked::{Marked, SOME};
+use crate::ordered::{SOME, marked};
 use crate::shape::text;
 
 /// The value as a callback must be sent it.
 pub fn exact<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
-    Marked(value)
+    marked(value)
 }
 
 /// Reads a callback's last argument.

@@ -8,7 +8,7 @@ use serde::de::{DeserializeOwned, Deserializer, Visitor};
 use serde_json::{Error, Number, Value};
 
 use super::{Text, exact};
-use crate::marked::SOME;
+use crate::ordered::SOME;
 
 /// `None` unless the value would be written just as it came.
 pub(super) fn read<T: Serialize + DeserializeOwned>(json: &str) -> Option<T> {
