@@ -111,7 +111,7 @@ enum Command {
     FinishUpgrade(finish_upgrade::Args),
     /// Upgrade the folder of a stopped node whose cluster is too old for a rolling upgrade
     UpgradeFolder(upgrade_folder::Args),
-    /// Make the cluster's time jump to what most wall clocks say, if they are right
+    /// Give the cluster the time after a power cut, or accept a jump of its wall clocks
     AcceptTime(accept_time::Args),
     /// Add a node, in an old or a new site, and print its join token
     Add(membership::add::Args),

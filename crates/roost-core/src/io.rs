@@ -10,8 +10,9 @@ pub use roost_objects::{Agreement, EffectRun, Lifespans};
 use roost_objects::{EffectTicket, backup};
 use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
-use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_types::ids::{Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::{Answer, Operation, Request, Response, Timing};
+use roost_types::time::TimeOrder;
 pub use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
 use roost_types::wire::snapshot::{Delta, Origin};
 pub use roost_types::wire::{Address, PeerMessage, Priority};
@@ -71,9 +72,8 @@ pub enum Input {
     Load(Load),
     /// After each long round. Without it the node is never overworked.
     HeldUp(roost_types::HoldUp),
-    /// An operator says that the wall clocks are right, which are about this many milliseconds ahead
-    /// of the cluster's time.
-    AcceptTime(i64),
+    /// An operator's word on the time, for that process alone.
+    AcceptTime(Incarnation, TimeOrder),
     /// Every node runs a build with these spans, which are this build's. It holds until the next start.
     Deployed(Agreement),
     /// The node's classes have a [later deploy](roost_api::runtime::Classes::latest_deploy).

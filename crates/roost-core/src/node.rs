@@ -133,6 +133,11 @@ impl Node {
         self.cx.now = self.cx.clock.now();
     }
 
+    /// As [`roost_types::time::ClusterClock::trust_own_clock`].
+    pub fn trust_own_clock(&mut self) {
+        self.cx.clock.trust_own_clock();
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         let Self { cx, out, shards, runners, snapshots, router, .. } = self;
         cx.advance(now);
@@ -220,10 +225,11 @@ impl Node {
                     .for_each(|id| runners.post(id, OwnerMail::Deployed(agreement.clone())));
             }
             Input::DeployLoaded => shards.wake_all_runners(),
-            Input::AcceptTime(by_ms) => {
-                cx.clock.accept_jump(by_ms);
+            Input::AcceptTime(process, order) if process == cx.incarnation => {
+                cx.clock.accept_time(order);
                 cx.now = cx.clock.now();
             }
+            Input::AcceptTime(..) => {}
         }
         self.settle();
     }

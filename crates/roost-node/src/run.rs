@@ -113,6 +113,9 @@ fn start(
     let (mut core, disks) = open_core(&folder, &releases, &inbox)?;
     let clock_file = clock::SettingFile::open(&folder.settings.data_dir, &folder.config().id)?;
     clock_file.saved().into_iter().for_each(|setting| core.carry_on_time(setting));
+    if folder.config().mode == roost_config::Mode::Dev {
+        core.trust_own_clock();
+    }
     clock::follow(core.context().clock.latest());
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let config = folder.config();

@@ -214,8 +214,8 @@ impl ShardStatus {
                  owners: see \"A shard has gone back\" in the runbook"
             ));
         }
-        if cx.clock.is_in_doubt() && !self.serving && missing.is_empty() {
-            return Some("waits until its clocks agree, or the time is accepted".into());
+        if cx.clock.awaits_order() && !self.serving && missing.is_empty() {
+            return Some("waits for the time: run `roost accept-time`".into());
         }
         let absent = names(missing);
         Some(match role {

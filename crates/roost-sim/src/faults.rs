@@ -159,7 +159,7 @@ impl Sim {
     fn spoil_disk(&mut self, id: NodeId, name: &'static str) -> &mut MemoryDisk {
         self.crash(id);
         self.invariants.doubt(id);
-        self.time_errors.logs.entry(id).or_default().on_spoiled_disk();
+        self.machines[id.0 as usize].boot.iter_mut().for_each(|it| it.has_measured_time = false);
         self.fault(id, name);
         &mut self.machines[id.0 as usize].disk
     }

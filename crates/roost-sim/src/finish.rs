@@ -44,7 +44,7 @@ impl Sim {
 
     pub fn wait_until_healthy(&mut self) {
         self.eventually(RECOVERY_LIMIT, |sim| {
-            sim.end_doubts_of_time();
+            sim.end_any_wait_for_time();
             sim.health()
         });
     }

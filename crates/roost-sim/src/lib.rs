@@ -39,7 +39,6 @@ mod flood;
 mod inspect;
 mod invariants;
 mod keeper_thread;
-mod late_starts;
 mod link;
 mod local_reads;
 mod lost_metros;
@@ -63,6 +62,7 @@ mod strangers;
 mod tally;
 mod thin_quorums;
 mod time_errors;
+mod time_orders;
 mod trace;
 mod traffic;
 mod transfers;
@@ -140,6 +140,7 @@ pub struct Sim {
     work: Work,
     reboots: Option<reboots::Reboots>,
     time_errors: time_errors::TimeErrors,
+    standby: time_orders::Standby,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
     /// Each with the node that it reached.
@@ -257,6 +258,7 @@ impl Sim {
             cpu_costs: None,
             work: Work::default(),
             time_errors: Default::default(),
+            standby: Default::default(),
             reboots: None,
             clients: Default::default(),
             watches: Default::default(),
@@ -322,6 +324,7 @@ impl Sim {
             Event::MapNews(id) => self.fetch_map(id),
             Event::Patrol => {
                 self.assert_invariants();
+                self.attend_to_standby();
                 self.events.plan(self.now + PATROL_PERIOD, Event::Patrol);
             }
         }

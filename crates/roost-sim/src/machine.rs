@@ -259,7 +259,7 @@ impl Sim {
         if !runners.is_empty() {
             node.lend_keeper();
         }
-        self.time_errors.on_start(self.now, id, &node.context().clock);
+        self.time_errors.on_start(id, &node.context().clock);
         machine.process = Some(Process {
             reader: LocalReader::new(node.snapshots().views().clone()),
             node,
@@ -536,14 +536,9 @@ impl Sim {
     pub(crate) fn finish_writing(&mut self, id: NodeId) {
         let machine = &mut self.machines[id.0 as usize];
         let Some(process) = machine.process.as_mut().filter(|_| !machine.disk_hung) else { return };
-        let mut has_synced = false;
         for (_, task) in process.writing.extract_if(.., |(done, _)| *done <= self.now) {
             let event = machine.disk.finish(task);
-            has_synced |= matches!(event, Some(roost_core::storage::DiskEvent::Synced));
             process.inbox.extend(event.map(|event| Input::Disk(event).into()));
-        }
-        if has_synced {
-            self.note_sync_of(id);
         }
         self.wake(id);
     }

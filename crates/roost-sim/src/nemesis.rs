@@ -74,6 +74,8 @@ enum Repair {
     Refound(NodeId),
     Remove(NodeId),
     DeclareLost(NodeId),
+    /// After a power cut everywhere.
+    GiveTime,
 }
 
 impl Repair {
@@ -92,6 +94,7 @@ impl Repair {
             Self::Remove(id) => return sim.try_remove(id),
             Self::DeclareLost(id) if sim.may_spoil_disk(id) => sim.declare_lost(id),
             Self::DeclareLost(id) => sim.revive(id),
+            Self::GiveTime => return sim.try_to_give_time(),
         }
         true
     }
@@ -330,6 +333,7 @@ impl Nemesis {
             let id = sim.any_node();
             self.spoil_disk(sim, id);
         }
+        self.repairs.push((sim.now() + REPAIR_RETRY, Repair::GiveTime));
     }
 
     fn spoil_disk(&mut self, sim: &mut Sim, id: NodeId) {

@@ -71,12 +71,6 @@ pub struct Network {
 }
 
 impl Network {
-    /// Whether a packet may be lost, or be long on its way.
-    pub fn is_troubled(&self) -> bool {
-        let is_whole = self.cuts.is_empty() && self.slow.is_empty() && self.bottlenecks.is_empty();
-        !is_whole || self.faults.loss > 0.0 || self.bits_per_second.is_some()
-    }
-
     pub fn links_used(&self) -> usize {
         self.last_arrivals.len()
     }

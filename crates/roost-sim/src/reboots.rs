@@ -15,10 +15,13 @@ pub struct Boot {
     pub first_setting: Option<ClockSetting>,
     /// A hypervisor has stopped its monotonic clock.
     pub was_paused: bool,
+    /// Its node has had the time, and has not lost its data folder since.
+    pub has_measured_time: bool,
 }
 
 impl Boot {
     pub fn save(&mut self, current: Option<ClockSetting>) {
+        self.has_measured_time |= current.is_some();
         if ClockSetting::is_outdated(self.setting, current) {
             (self.setting, self.first_setting) = (current, self.first_setting.or(current));
         }

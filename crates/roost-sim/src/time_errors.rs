@@ -1,16 +1,14 @@
 //! Checks every leader's time against the truth, by what `docs/operations/clocks.md` promises.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
-use roost_core::time::{ClusterClock, LONGEST_UNMEASURED_OUTAGE, MAX_STEERING};
+use roost_core::time::{ClusterClock, MAX_STEERING};
 
 use crate::Sim;
 use crate::clock::MAX_DRIFT_PPM;
 use crate::dice::{ms, secs};
-use crate::late_starts::{LoggedClock, lateness_ms, millis};
 
 /// This many wrong clocks in each shard must not move any leader's time.
 pub const HARMLESS: usize = 2;
@@ -50,14 +48,12 @@ pub struct TimeErrors {
     pub drifting_since: Option<Duration>,
     /// That any packet has been on its way.
     pub longest_delay: Duration,
-    /// Since when the last process of each node has kept the time.
-    keepers: BTreeMap<NodeId, Duration>,
-    pub logs: BTreeMap<NodeId, LoggedClock>,
-    /// When a node that looked for the time may last have been kept from hearing another.
-    hindered_at: Option<Duration>,
+    /// The nodes whose last process has kept the time.
+    keepers: BTreeSet<NodeId>,
     /// Outages up to this moment have been excused already, in case they were not counted.
     uncounted_until: Duration,
-    /// Where leaders' times may be, since more clocks were wrong than is harmless.
+    /// Where leaders' times may be, after an operator's false word, a founding by wrong clocks, a pause of
+    /// monotonic clocks, or steering.
     excused: Spread,
     /// The nodes that may have all of that: they have since found the time anew, or had an operator's
     /// order, or share a shard with one that has.
@@ -65,8 +61,8 @@ pub struct TimeErrors {
     /// As `excused`, for the other nodes, which only steering can have moved.
     steered: Spread,
     was_outvoted: bool,
-    /// Until some node has, the cluster is new, and holds nothing.
-    has_led: bool,
+    /// Until one of its members has, a shard is new, and holds nothing.
+    have_led: BTreeSet<NodeId>,
     /// Where leaders' times have been.
     seen: Spread,
 }
@@ -77,17 +73,22 @@ impl TimeErrors {
         self.former_offsets.extend((before_ms != 0).then_some((now, id, before_ms)));
     }
 
-    pub fn on_start(&mut self, now: Duration, id: NodeId, clock: &ClusterClock) {
+    pub fn on_start(&mut self, id: NodeId, clock: &ClusterClock) {
         self.keepers.remove(&id);
-        self.keepers.extend(clock.keeps_time().then_some((id, now)));
-        self.logs.entry(id).or_default();
+        self.keepers.extend(clock.keeps_time().then_some(id));
     }
 
     pub fn may_be_wrong(&self) -> bool {
         self.excused != Spread::default()
     }
 
-    pub fn expose(&mut self, id: NodeId) {
+    /// The node has an order from an operator whose clock is that far out, as are three wall clocks.
+    pub fn on_order(&mut self, id: NodeId, offset_ms: i64) {
+        self.excused.cover(offset_ms);
+        self.expose(id);
+    }
+
+    fn expose(&mut self, id: NodeId) {
         if self.may_be_wrong() {
             self.exposed.insert(id);
         }
@@ -105,24 +106,17 @@ impl Sim {
         let clock = &node.context().clock;
         let leads = node.shards().readable().any(|shard| node.shards().leads(shard));
         let error_ms = clock.now().wall.0.wrapping_sub(self.true_time().0).cast_signed();
-        let has_just_begun = clock.keeps_time() && !self.time_errors.keepers.contains_key(&id);
-        if clock.keeps_time() {
-            let lead_ms = self.machines[id.0 as usize].clock.wall_offset_ms - error_ms;
-            self.time_errors.logs.entry(id).or_default().on_step_of_keeper(self.now, lead_ms);
-        } else if self.may_hide_a_keeper() {
-            self.time_errors.hindered_at = Some(self.now);
-        }
-        self.time_errors.keepers.extend(has_just_begun.then_some((id, self.now)));
-        let is_new = !self.time_errors.has_led;
-        self.time_errors.has_led |= leads;
+        let has_just_begun = clock.keeps_time() && self.time_errors.keepers.insert(id);
+        let is_founding = has_just_begun && self.is_new_to_time(id);
+        self.time_errors.have_led.extend(leads.then_some(id));
         if self.time_errors.first_step.is_none() {
             return;
         }
-        if has_just_begun && is_new && self.is_outvoted() {
+        if is_founding && self.is_outvoted() {
             self.excuse_any_clocks_time();
         }
         if has_just_begun {
-            self.excuse_a_start_with_few_keepers(id);
+            self.excuse_a_start_beside_paused_keepers(id);
             self.time_errors.expose(id);
         }
         if ms(error_ms.unsigned_abs()) > TOLERANCE {
@@ -138,15 +132,8 @@ impl Sim {
         }
     }
 
-    /// A node that has only just found the time may have yet to note it.
-    pub(crate) fn note_sync_of(&mut self, id: NodeId) {
-        let has_noted =
-            self.time_errors.keepers.get(&id).is_some_and(|it| self.now - *it > secs(1));
-        let clock = self.core(id).map(|it| &it.context().clock);
-        if let Some(time) = clock.filter(|it| has_noted && it.keeps_time()).map(|it| it.now().wall)
-        {
-            self.time_errors.logs.entry(id).or_default().on_sync(self.now, time);
-        }
+    fn is_new_to_time(&self, id: NodeId) -> bool {
+        !self.fellows_by_shard(id).concat().iter().any(|it| self.time_errors.have_led.contains(it))
     }
 
     /// How early a hold may have lapsed. Clocks tick in whole milliseconds.
@@ -165,8 +152,8 @@ impl Sim {
         })
     }
 
-    /// Lets leaders go by any wall clock's time, as they may once an operator has believed one.
-    pub fn excuse_any_clocks_time(&mut self) {
+    /// Lets leaders go by any wall clock's time, as they may in a cluster that those have founded.
+    fn excuse_any_clocks_time(&mut self) {
         for (_, offset_ms) in self.wrong_offsets() {
             self.time_errors.excused.cover(offset_ms);
         }
@@ -207,105 +194,17 @@ impl Sim {
         }
     }
 
-    /// Three slow clocks may hold back all but two members that kept the time. If those were paused, the
-    /// outage may go uncounted. Only if no keeper at all is in reach may it count for too much.
-    fn excuse_a_start_with_few_keepers(&mut self, id: NodeId) {
-        let keeps =
-            |it| it != id && self.core(it).is_some_and(|it| it.context().clock.keeps_time());
-        let has_run = |it: NodeId| {
-            keeps(it) && self.machines[it.0 as usize].boot.as_ref().is_some_and(|it| !it.was_paused)
-        };
-        let shards = self.fellows_by_shard(id);
-        let most = |counts: &dyn Fn(NodeId) -> bool| {
-            shards.iter().map(|voters| voters.iter().filter(|&&it| counts(it)).count()).max()
-        };
-        let (keepers, running) = (most(&keeps).unwrap_or(0), most(&has_run).unwrap_or(0));
-        let is_past = |moment: &Duration| self.now - *moment > READING_LIFE;
-        let has_long_kept =
-            |it| keeps(it) && self.time_errors.keepers.get(&it).is_some_and(is_past);
-        let is_measured = keepers > 0
-            || self.time_errors.hindered_at.as_ref().is_none_or(is_past)
-                && self.nodes().any(|it| has_long_kept(it) && self.map().is_in_service(it));
-        let is_cut_off =
-            |it| self.nodes().all(|peer| peer == it || self.network.cuts.contains(&(it, peer)));
-        let hears_no_keeper = self.nodes().filter(|&it| keeps(it)).all(is_cut_off);
-        let is_outvoted = self.is_outvoted();
-        if is_outvoted && !is_measured {
-            self.excuse_fast_clocks_up_to_a_day();
-        }
-        if running == 0 && keepers > 0 {
-            self.excuse_an_uncounted_outage();
-        }
-        if is_outvoted && keepers < 2 {
-            self.excuse_clocks_that_no_log_shows_to_be_slow();
-        }
-        if !is_measured || hears_no_keeper {
-            shards.iter().for_each(|voters| self.excuse_too_few_right_clocks(id, voters));
-        }
-    }
-
-    /// Slow and mended clocks hold the time back only if fewer than three right ones are left, and
-    /// by 10 s at most while two are.
-    fn excuse_too_few_right_clocks(&mut self, id: NodeId, voters: &[NodeId]) {
-        let Some(incarnation) = self.core(id).map(|it| it.context().incarnation) else { return };
-        let is_awaited = |voter: &&NodeId| {
-            let mut waivers = self.map().waivers().filter(|it| it.has_witness(id, incarnation));
-            self.map().node(**voter).state != NodeState::Gone
-                && !waivers.any(|it| it.without.contains(voter))
-        };
-        let awaited = Vec::from_iter(voters.iter().filter(is_awaited).copied());
-        let log = |voter| &self.time_errors.logs[voter];
-        let outages = awaited.iter().filter_map(|it| log(it).outage_ms(self.now, self.true_time()));
-        let outage_ms = outages.min().unwrap_or(millis(self.now));
-        let wrong = self.wrong_offsets();
-        let slowness_ms = awaited.iter().filter_map(|voter| {
-            let recent = wrong.iter().filter(|it| it.0 == *voter).map(|it| it.1);
-            let offsets = recent.chain([self.machines[voter.0 as usize].clock.wall_offset_ms]);
-            offsets.filter_map(|offset_ms| log(voter).slowness_ms(offset_ms, outage_ms)).max()
-        });
-        let late_ms = lateness_ms(slowness_ms.collect(), outage_ms);
-        self.time_errors.excused.cover(-late_ms);
-    }
-
-    /// Each offset of over 10 s that a clock has had.
-    pub(crate) fn far_jumps(&self) -> Vec<(NodeId, i64)> {
-        let former = self.time_errors.former_offsets.iter().map(|&(_, id, offset)| (id, offset));
-        let offsets = former.chain(self.wrong_offsets());
-        offsets.filter(|it| ms(it.1.unsigned_abs()) > MAX_STEERING).collect()
-    }
-
-    fn may_hide_a_keeper(&self) -> bool {
-        let mut processes = self.machines.iter().flat_map(|it| &it.process);
-        self.network.is_troubled() || processes.any(|it| it.paused)
-    }
-
-    /// A clock that was fast as its node stopped counts for only what it has gained since.
-    fn excuse_fast_clocks_up_to_a_day(&mut self) {
-        let (wrong, errors) = (self.wrong_offsets(), &mut self.time_errors);
-        let (ahead_ms, day_ms) = (errors.excused.1, LONGEST_UNMEASURED_OUTAGE.as_millis() as i64);
-        for (id, offset_ms) in wrong {
-            let former = errors.former_offsets.iter().filter(|it| it.1 == id && it.2 > 0);
-            let errors_ms = former.map(|it| offset_ms.min(ahead_ms + offset_ms - it.2));
-            for error_ms in errors_ms.chain([offset_ms]).filter(|it| *it <= ahead_ms + day_ms) {
-                errors.excused.cover(error_ms.max(0));
-            }
-        }
-    }
-
-    /// No log is from before the simulation began, so all such outages together are no longer than it.
-    fn excuse_an_uncounted_outage(&mut self) {
-        let outage = self.now - std::mem::replace(&mut self.time_errors.uncounted_until, self.now);
-        self.time_errors.excused.0 -= outage.as_millis() as i64;
-    }
-
-    fn excuse_clocks_that_no_log_shows_to_be_slow(&mut self) {
-        // In the simulation's first moments there may be no log.
-        let has_logs = self.time_errors.first_step > Some(READING_LIFE);
-        for (_, offset_ms) in self.wrong_offsets() {
-            if !has_logs || ms(offset_ms.unsigned_abs()) <= self.now + MAX_STEERING + MAX_ROUND_TRIP
-            {
-                self.time_errors.excused.cover(offset_ms.min(0));
-            }
+    /// If every member that kept the time was paused, the outage may go uncounted. No log is from before
+    /// the simulation began, so all such outages together are no longer than it.
+    fn excuse_a_start_beside_paused_keepers(&mut self, id: NodeId) {
+        let mut keepers = self.fellows_by_shard(id).concat();
+        keepers.retain(|&it| it != id && self.keeps_time(it));
+        let was_paused =
+            |it: &NodeId| self.machines[it.0 as usize].boot.iter().all(|it| it.was_paused);
+        if !keepers.is_empty() && keepers.iter().all(was_paused) {
+            let errors = &mut self.time_errors;
+            let outage = self.now - std::mem::replace(&mut errors.uncounted_until, self.now);
+            errors.excused.0 -= outage.as_millis() as i64;
         }
     }
 
@@ -319,13 +218,13 @@ impl Sim {
     }
 
     /// The voters of the node's shards, but for the wide ones, which have no say in its time.
-    fn fellows_by_shard(&self, id: NodeId) -> Vec<Vec<NodeId>> {
+    pub(crate) fn fellows_by_shard(&self, id: NodeId) -> Vec<Vec<NodeId>> {
         let shards = self.statuses(id).into_iter().filter(|it| !self.map().is_wide(it.shard));
         shards.flat_map(|it| it.voters).collect()
     }
 
     /// What the clocks show that are wrong, and what they showed in readings that may still count.
-    fn wrong_offsets(&self) -> Vec<(NodeId, i64)> {
+    pub(crate) fn wrong_offsets(&self) -> Vec<(NodeId, i64)> {
         let former = self.time_errors.former_offsets.iter().rev();
         let former = former.take_while(|(ended, ..)| self.now - *ended < READING_LIFE);
         let present =
@@ -336,8 +235,6 @@ impl Sim {
 
 #[cfg(test)]
 mod tests {
-    use roost_core::io::Input;
-
     use super::*;
     use crate::{Seed, metros};
 
@@ -351,7 +248,7 @@ mod tests {
         sim.run_for(secs(1));
         sim.nodes().skip(5).for_each(|id| sim.accept_time_at(id));
         sim.run_for(secs(1));
-        sim.deliver(NodeId(0), Input::AcceptTime(jump_ms).into());
+        sim.order_time(NodeId(0), jump_ms);
         sim.run_for(secs(1));
     }
 }

@@ -80,18 +80,14 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
     }
 }
 
-/// Earlier faults may have left clocks wrong, which rightly keeps rebooted nodes waiting.
+/// Nodes that have all rebooted need an operator, whose steps count towards the limit.
 fn await_service(sim: &mut Sim, traffic: &mut Traffic, away: &[NodeId]) {
-    let waits_for_time = |sim: &Sim| {
-        let mut present = sim.others(away).into_iter().filter_map(|id| sim.core(id));
-        present.any(|it| it.context().clock.is_in_doubt())
-    };
+    let (end, present) = (sim.now() + secs(10), sim.others(away));
     let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
-    if !traffic.run_until(sim, secs(10), serves) && waits_for_time(sim) {
-        sim.end_doubts_of_time();
-        traffic.run_until(sim, secs(10), serves);
+    while !traffic.run_until(sim, ms(100).min(end.saturating_sub(sim.now())), serves) {
+        assert!(sim.now() < end, "{}", sim.describe_shards());
+        sim.end_any_wait_for_time_among(&present);
     }
-    assert!(serves(sim), "{}", sim.describe_shards());
 }
 
 impl Sim {
@@ -157,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_recovery_beside_two_wrong_clocks_serves_once_they_are_mended() {
+    fn a_recovery_beside_two_wrong_clocks_serves_once_they_are_mended_and_the_time_is_accepted() {
         let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
         let (mut traffic, nodes) = (Traffic::random(&mut sim), Vec::from_iter(sim.nodes()));
         traffic.run_for(&mut sim, secs(5));
@@ -167,6 +163,6 @@ mod tests {
         sim.run_for(secs(2));
         sim.recover_without(&nodes[4..]);
         await_service(&mut sim, &mut traffic, &nodes[4..]);
-        assert_eq!(sim.tally.get("fault: the time was in doubt"), 1);
+        assert_eq!(sim.tally.get("clocks mended for an order"), 1);
     }
 }

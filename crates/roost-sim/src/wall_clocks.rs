@@ -1,11 +1,8 @@
-//! Wall clocks that jump by seconds or days and are put right, and the operator who sees to them.
+//! Wall clocks that jump by seconds or days and are put right.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
-use roost_core::io::Input;
 use roost_core::time::Timestamp;
 
 use crate::clock::Clock;
@@ -98,21 +95,6 @@ impl Sim {
         self.fault(id, "fault: clock stepped");
     }
 
-    /// Does what `roost accept-time` does: has each node that disputes its time take the clocks'.
-    pub fn accept_time(&mut self) {
-        self.nodes().for_each(|id| self.accept_time_at(id));
-    }
-
-    /// The operator's order reaches this node.
-    pub fn accept_time_at(&mut self, id: NodeId) {
-        if let Some(by_ms) = self.core(id).and_then(|it| it.context().clock.dispute_ms()) {
-            self.excuse_any_clocks_time();
-            self.time_errors.expose(id);
-            self.tally.note("fault: jump accepted");
-            self.deliver(id, Input::AcceptTime(by_ms).into());
-        }
-    }
-
     /// Sets every wall clock, and makes that the cluster's time, as an operator would.
     pub fn set_time(&mut self, offset_ms: i64) {
         self.nodes().for_each(|id| self.step_clock(id, offset_ms));
@@ -120,32 +102,6 @@ impl Sim {
         self.run_for(ms(700));
         self.accept_time();
         self.run_for(ms(5));
-    }
-
-    pub fn is_in_doubt_of_time(&self) -> bool {
-        self.nodes().filter_map(|id| self.core(id)).any(|it| it.context().clock.is_in_doubt())
-    }
-
-    /// Follows the runbook for a node that waits for the time: puts the wall clocks right, and
-    /// accepts theirs if it still waits.
-    pub(crate) fn end_doubts_of_time(&mut self) {
-        if !self.is_in_doubt_of_time() {
-            return;
-        }
-        let lacks_members = self.map().waivers().next().is_some()
-            || self.nodes().any(|id| self.map().node(id).state == NodeState::Gone);
-        let jumps = self.far_jumps();
-        let wrong = BTreeSet::from_iter(jumps.iter().map(|it| it.0)).len();
-        assert!(wrong > usize::from(!lacks_members), "{wrong} wrong clocks leave a doubt");
-        self.tally.note("fault: the time was in doubt");
-        self.nodes().for_each(|id| self.step_clock(id, 0));
-        self.run_for(READING_LIFE);
-        if self.is_in_doubt_of_time() {
-            // Only a log that has noted a fast clock, or a wrong time, can contradict right clocks.
-            let may_be_misled = jumps.iter().any(|it| it.1 > 0) || self.time_errors.may_be_wrong();
-            assert!(may_be_misled, "right clocks leave a doubt");
-            self.accept_time();
-        }
     }
 
     /// If the cluster's time may be wrong, puts every clock right and follows the runbook. Then every
@@ -157,7 +113,7 @@ impl Sim {
         self.nodes().for_each(|id| self.step_clock(id, 0));
         self.run_for(READING_LIFE);
         self.eventually(STEERING_LIMIT, |sim| {
-            sim.accept_time();
+            sim.accept_true_time();
             sim.run_for(ms(25));
             sim.all_keep_true_time()
         });

@@ -125,6 +125,10 @@ pub enum Bug {
     WideFellows,
     /// One of them serves though its time is foreign to most.
     ForeignWideLeader,
+    /// Wall clocks say how long an outage was in which every machine rebooted.
+    UnmeasuredOutage,
+    /// A node takes the time of an operator's order, whatever its wall clocks show.
+    UncheckedTimeOrder,
 }
 
 #[cfg(debug_assertions)]

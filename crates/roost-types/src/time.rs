@@ -15,7 +15,7 @@ pub use backoff::{RetryTimer, backoff};
 pub use clock_quorum::MAX_STEERING;
 pub use clock_report::{ClockReport, TimeNote};
 pub use cluster_clock::{
-    ClockNews, ClockReading, ClockSetting, ClusterClock, CopyMark, LONGEST_UNMEASURED_OUTAGE,
+    ClockNews, ClockReading, ClockSetting, ClusterClock, CopyMark, OperatorsClock, TimeOrder,
 };
 pub use era::Era;
 pub use instant::{Instant, Now};

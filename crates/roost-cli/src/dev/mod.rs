@@ -202,7 +202,7 @@ fn last_lines(log: &Path) -> Result<String> {
     Ok(lines[lines.len().saturating_sub(SHOWN)..].join("\n"))
 }
 
-/// After a machine was off for over a day the time is disputed, which a real cluster's operator settles.
+/// The machine's clock may have been set while the nodes were down. A real cluster's operator settles that.
 async fn count_the_outage(remote: &Remote) {
     match accept_time::accept_any_jump(remote).await {
         Ok(None) => {}

@@ -127,7 +127,7 @@ impl Status {
                 .chain(remote.config.restored_tenants().map(|(name, it)| it.advice(name)))
                 .chain(advice_on_fence(remote, survey))
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
-                .chain(advice_on_time(survey))
+                .chain(crate::accept_time::Troubles::of(survey.answers()).advice())
                 .chain(audits::advice(remote, survey))
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(apps::lacks(survey))
@@ -220,13 +220,6 @@ fn shared_machines(remote: &Remote, survey: &Survey) -> Vec<Vec<String>> {
         }
     }
     layout.shared_machines()
-}
-
-fn advice_on_time(survey: &Survey) -> Option<String> {
-    let disputes = survey.answers().filter_map(|(node, it)| Some((node, it.clock_dispute_ms?)));
-    let disputes = Vec::from_iter(disputes);
-    (!disputes.is_empty())
-        .then(|| format!("The time is disputed: {}.", crate::accept_time::advice(&disputes)))
 }
 
 fn advice_on_sharing(names: &[String]) -> String {

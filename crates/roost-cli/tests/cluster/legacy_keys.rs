@@ -50,7 +50,9 @@ impl Cores {
                 disk,
                 now,
             };
-            (Node::start(start).unwrap(), disks, events)
+            let mut node = Node::start(start).unwrap();
+            node.trust_own_clock();
+            (node, disks, events)
         };
         let members = map.node_ids().map(open).collect();
         Self { members, elapsed: Duration::ZERO, inputs: Vec::new(), response: None }

@@ -34,6 +34,7 @@ mod on_sale;
 mod operating;
 mod outside_keys;
 mod payment_links;
+mod power_cuts;
 mod recover_without;
 mod recovery;
 mod restore_outcomes;

@@ -16,6 +16,7 @@ mod reach;
 pub mod reconciling;
 pub mod releases;
 mod succession;
+pub mod time;
 
 use std::fmt::Display;
 
@@ -190,8 +191,10 @@ pub(crate) async fn serve(
         "/v1/admin/releases/download" if methods.take(Method::PUT) => {
             json(&releases::download(node, parse(body)?).await?)
         }
-        "/v1/admin/time" if methods.take(Method::PUT) => {
-            node.input(Input::AcceptTime(parse(body)?));
+        time::PATH if methods.take(Method::GET) => json(&time::Clocks::of(node)),
+        time::PATH if methods.take(Method::PUT) => {
+            let time::Order { process, order } = parse(body)?;
+            node.input(Input::AcceptTime(process, order));
             json(&())
         }
         "/v1/admin/leave" if methods.take(Method::PUT) => json(&node.with_files(leave).await?),

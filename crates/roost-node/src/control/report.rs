@@ -51,9 +51,12 @@ pub struct NodeReport {
     /// How far most wall clocks are ahead of the node's time, if that awaits an operator.
     #[serde(default)]
     pub clock_dispute_ms: Option<i64>,
-    /// It serves nothing until that dispute ends.
+    /// It has no time, and only an operator can give it one.
+    #[serde(default, rename = "is_in_doubt_of_time")]
+    pub awaits_time_order: bool,
+    /// It has no time, and serves nothing until it has.
     #[serde(default)]
-    pub is_in_doubt_of_time: bool,
+    pub seeks_time: bool,
     /// `None` from release 0.4.0.
     pub own_settings: Option<OwnSettings>,
     pub status: Status,
@@ -94,8 +97,9 @@ impl NodeReport {
                 certificate_expiry,
                 config_version,
                 clock_dispute_ms: cx.clock.dispute_ms(),
-                is_in_doubt_of_time: cx.clock.is_in_doubt(),
                 own_settings: Some((&node.folder().settings).into()),
+                awaits_time_order: cx.clock.awaits_order(),
+                seeks_time: cx.clock.seeks_time(),
                 status,
                 disk: None,
                 boot_id: None,

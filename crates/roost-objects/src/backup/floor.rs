@@ -2,7 +2,8 @@
 //!
 //! The file cannot say how far the old cluster went on, nor which other clusters were restored from
 //! it since. The clock can: the floor is the time of the restore in microseconds, and no object
-//! takes a write every microsecond. That stays below 2^53 until the year 2255.
+//! takes a write every microsecond. That stays below 2^53 until the year 2255. `roost import` holds
+//! that time to the operator's clock, since a wrong one could put a later restore below an earlier.
 
 use std::time::Duration;
 
@@ -67,14 +68,6 @@ mod tests {
     fn the_floor_rises_though_the_clock_is_years_behind() {
         let first = floor(0, MONDAY, MONDAY + HOUR).unwrap();
         assert!(floor(first, MONDAY + 2 * HOUR, 0).unwrap() > first + BLIND_STEP);
-    }
-
-    #[test]
-    #[should_panic(expected = "KNOWN BUG")]
-    fn known_bug_a_restore_passes_an_earlier_one_whose_clocks_showed_a_later_time() {
-        let first = floor(0, MONDAY, MONDAY + 3 * HOUR).unwrap();
-        let second = floor(0, MONDAY, MONDAY + 2 * HOUR).unwrap();
-        assert!(second > first, "KNOWN BUG: versions fall from {first} to {second}");
     }
 
     #[test]

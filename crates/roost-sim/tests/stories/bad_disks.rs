@@ -87,7 +87,7 @@ fn a_replica_that_missed_a_delete_never_brings_the_old_data_back() {
 fn recovery_waits_for_a_missing_member_until_it_is_declared_lost() {
     let (mut sim, register, owner) = cluster_with_register();
     let gateway = sim.node("nyc2");
-    sim.nodes().for_each(|id| sim.restart(id));
+    sim.restart_all();
     sim.destroy(owner);
     sim.run_for(secs(10));
     assert_eq!(get(&mut sim, gateway, &register), None);
@@ -103,6 +103,7 @@ fn three_empty_disks_never_give_an_answer() {
     sim.nodes().for_each(|id| sim.crash(id));
     ["nyc1", "nyc2", "nyc3"].into_iter().for_each(|site| sim.destroy(sim.node(site)));
     sim.heal();
+    sim.stand_by_with_time();
     sim.run_for(secs(20));
     assert_eq!(get(&mut sim, owner, &register), None);
 }

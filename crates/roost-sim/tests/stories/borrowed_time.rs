@@ -67,3 +67,14 @@ fn a_node_that_waits_for_its_metro_tells_the_time_only_if_another_bears_its_cloc
     assert!(!sim.run_until(secs(5), |sim| can_tell_time(sim, slow)));
     assert!(can_tell_time(&sim, right) && !sim.core(right).unwrap().context().clock.keeps_time());
 }
+
+#[test]
+fn a_lone_metro_that_lacks_a_member_after_a_power_cut_tells_the_time_once_it_is_accepted() {
+    let mut sim = cluster(&[5], 1);
+    sim.run_for(secs(2));
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.nodes().take(4).for_each(|id| sim.start(id));
+    assert!(!sim.run_until(secs(15), |sim| can_tell_time(sim, NodeId(0))));
+    sim.accept_time_after_reboot();
+    assert!(sim.run_until(secs(1), |sim| can_tell_time(sim, NodeId(0))));
+}

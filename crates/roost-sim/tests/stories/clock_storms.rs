@@ -51,11 +51,10 @@ fn an_accepted_jump_that_no_log_has_yet_outlasts_a_restart_of_every_process() {
 }
 
 #[test]
-fn an_accepted_jump_that_a_power_cut_undoes_is_disputed_again() {
+fn an_accepted_jump_that_a_power_cut_undoes_needs_another_order() {
     let mut shop = stop_as_a_jump_is_accepted(roost_sim::Sim::crash);
     shop.assert_errors_within(-25 * HOUR_MS - 5000..=-25 * HOUR_MS);
-    shop.sim.set_time(0);
-    shop.sim.run_for(secs(1));
+    shop.mend_clocks_and_give_time();
     shop.assert_errors_within(0..=5);
     shop.assert_nothing_is_lost();
 }

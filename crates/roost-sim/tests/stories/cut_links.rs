@@ -103,7 +103,7 @@ fn shards_recover_by_a_long_detour() {
     let mut sim = cluster(&[1, 1, 1, 1, 1], 1);
     let (a, b) = (sim.node("nyc1"), sim.node("lon1"));
     sim.partition(&[a], &[b]);
-    sim.nodes().for_each(|id| sim.restart(id));
+    sim.restart_all();
     assert!(sim.run_until(secs(15), |sim| sim.health().is_ok()), "{:?}", sim.health());
     sim.finish();
 }
@@ -117,7 +117,7 @@ fn shards_recover_and_fill_a_member_beside_a_link_that_is_cut_one_way() {
         let (from, to) = if is_outbound { (leader, emptied) } else { (emptied, leader) };
         sim.cut_one_way(&[from], &[to]);
         sim.destroy(emptied);
-        sim.nodes().for_each(|id| sim.restart(id));
+        sim.restart_all();
         assert!(sim.run_until(secs(5), |sim| sim.health().is_ok()), "{:?}", sim.health());
         put(&mut sim, emptied, &register, 2);
         sim.finish();

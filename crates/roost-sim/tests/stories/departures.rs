@@ -29,6 +29,7 @@ fn one_old_disk_does_not_bring_back_the_members_from_before_two_removals() {
     sim.nodes().for_each(|id| sim.crash(id));
     sim.roll_back_disk(keeper, old);
     absent.iter().chain([&keeper]).for_each(|&id| sim.start(id));
+    sim.stand_by_with_time();
     sim.run_for(secs(3));
     assert_eq!(get(&mut sim, keeper, &register), None);
     sim.heal();
@@ -62,6 +63,7 @@ fn three_emptied_disks_give_no_answer_though_one_has_begun_a_copy() {
     sim.nodes().for_each(|id| sim.crash(id));
     [first, second].into_iter().for_each(|id| sim.destroy(id));
     sim.heal();
+    sim.stand_by_with_time();
     assert!(has_part(&sim));
     sim.run_for(secs(10));
     sim.recover_without_audit();

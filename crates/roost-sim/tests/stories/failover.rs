@@ -82,6 +82,7 @@ fn a_read_straight_after_every_node_restarts_is_never_empty_or_old() {
     put(&mut sim, owner, &register, 2);
     sim.nodes().for_each(|id| sim.crash(id));
     sim.nodes().for_each(|id| sim.start(id));
+    sim.stand_by_with_time();
     let reads: Vec<_> =
         sim.nodes().map(|id| sim.begin(id, Ask::new(&register, Call::Get))).collect();
     for read in reads {
@@ -96,7 +97,7 @@ fn two_power_cuts_under_load_keep_each_acknowledged_write_once_and_in_order() {
     let mut traffic = Traffic::to(&Class::ALL.map(|class| Object::new(class, "sale")));
     for _ in 0..2 {
         traffic.run_for(&mut sim, secs(4));
-        sim.nodes().for_each(|id| sim.restart(id));
+        sim.restart_all();
     }
     assert!(sim.finish().get("writes") > 100);
 }
@@ -179,7 +180,7 @@ fn a_flapping_node_with_many_idle_objects_causes_bounded_work() {
         let (mut sim, bystander, steady) = cluster_with_register();
         let flapper = sim.node("nyc5");
         sim.set_checkpoint_bytes(32 << 20);
-        sim.nodes().for_each(|id| sim.restart(id));
+        sim.restart_all();
         for batch in 0..objects / 100 {
             let cart = |n| Object::new(Class::Cart, &format!("{batch}.{n}@nyc5"));
             let add = |n| sim.begin(flapper, Ask::new(&cart(n), Call::Add { item: 1, qty: 1 }));

@@ -34,17 +34,25 @@ fn two_metros_that_are_hours_apart() -> (Sim, ObjectKey) {
     second_metro_is_hours_ahead(&[5, 5])
 }
 
-/// All clocks jump while the machines reboot. With no other in reach, they take that for an outage.
+/// All clocks jump while the machines reboot. With no other in reach they wait, and an operator whose
+/// clock has jumped too gives them a false word.
 pub fn reboot_into_a_jump(sim: &mut Sim, machines: &[NodeId]) {
-    machines.iter().for_each(|&id| sim.crash(id));
-    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
-    sim.isolate(machines);
-    machines.iter().for_each(|&id| sim.start(id));
-    sim.run_for(secs(5));
+    reboot_alone_as_clocks_jump(sim, machines);
+    machines.iter().for_each(|&id| sim.accept_time_at(id));
+    sim.run_for(secs(1));
     sim.mend_links();
     sim.run_for(secs(5));
     let time = sim.core(machines[0]).unwrap().context().now.wall;
     assert!(time.since(sim.true_time()) > secs(3600));
+}
+
+fn reboot_alone_as_clocks_jump(sim: &mut Sim, machines: &[NodeId]) {
+    machines.iter().for_each(|&id| sim.crash(id));
+    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
+    sim.isolate(machines);
+    machines.iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(4));
+    assert!(sim.waits_for_time());
 }
 
 fn second_metro_is_hours_ahead(sizes: &[usize]) -> (Sim, ObjectKey) {
@@ -100,16 +108,14 @@ fn a_node_that_a_metro_ahead_wanted_as_a_spare_does_not_take_its_time_at_a_resta
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
+/// It cannot tell this from a long outage in which its own clocks stood still.
 #[test]
-fn a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_ahead() {
+fn assumed_a_metro_that_reboots_takes_the_time_of_the_only_other_even_after_a_false_word_there() {
     let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
     sim.nodes().take(5).for_each(|id| sim.restart(id));
     sim.run_for(secs(10));
-    // It cannot tell this from a long outage in which its own clocks stood still.
-    assert!(sim.is_in_doubt_of_time());
-    sim.accept_time();
-    assert_eq!(chart(&mut sim, &hall), "h.");
+    assert_eq!(chart(&mut sim, &hall), "..");
 }
 
 #[test]
@@ -240,28 +246,30 @@ fn a_new_node_joins_though_a_founder_dies_before_it_restarts() {
     sim.enlist(new);
 }
 
-/// No node can tell this from a long outage beside a metro that is right.
+/// With four sites in the first metro, each of its shards has a member in the second.
+fn hall_beside_a_metro_that_rebooted_as_clocks_jumped(sites: usize) -> (Sim, ObjectKey) {
+    let (mut sim, hall) = hall_with_a_hold(&[sites, 5]);
+    let far = Vec::from_iter(sim.nodes().skip(sites));
+    reboot_alone_as_clocks_jump(&mut sim, &far);
+    sim.mend_links();
+    sim.run_for(secs(5));
+    assert!(!sim.waits_for_time());
+    (sim, hall)
+}
+
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_metro_that_reboots_with_fast_clocks_does_not_follow_the_only_other_one_ahead() {
-    let (mut sim, hall) = two_metros_that_are_hours_apart();
+fn metros_that_reboot_in_turn_with_fast_clocks_follow_no_jump() {
+    let (mut sim, hall) = hall_beside_a_metro_that_rebooted_as_clocks_jumped(5);
     sim.nodes().take(5).for_each(|id| sim.crash(id));
     sim.nodes().take(5).for_each(|id| sim.start(id));
     sim.run_for(secs(10));
-    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+    assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
-/// The first metro has four sites, so each of its shards has a member in the second.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_shard_that_spans_two_metros_carries_no_jump_between_them() {
-    let (mut sim, hall) = hall_with_a_hold(&[4, 5]);
-    let far = Vec::from_iter(sim.nodes().skip(4));
-    // The simulator would stop at the second metro's own jump, before it has spread.
-    sim.step_clock(far[0], JUMP_MS);
-    sim.excuse_any_clocks_time();
-    reboot_into_a_jump(&mut sim, &far);
-    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+fn a_shard_that_spans_two_metros_carries_no_jump_between_them() {
+    let (mut sim, hall) = hall_beside_a_metro_that_rebooted_as_clocks_jumped(4);
+    assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
 /// Its founders do not go by it, so they would never learn of its setback.
@@ -351,7 +359,6 @@ fn a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_restart() {
     let (mut sim, hall) = hall_with_a_hold(&[5]);
     let lone = NodeId(3);
     sim.nodes().for_each(|id| sim.step_clock(id, -60_000));
-    // With this clock in view the simulator excuses the leap, and the story can show its cost.
     sim.step_clock(NodeId(4), JUMP_MS);
     sim.run_for(secs(1));
     sim.isolate(&[lone]);

@@ -77,27 +77,20 @@ fn members_that_restart_with_fast_clocks_take_the_time_from_two_that_stayed_up_a
 fn two_slow_clocks_after_a_power_cut_lose_nothing_when_they_are_put_right() {
     let mut shop = Shop::open();
     shop.cut_power(5, 4, 2, -40 * DAY_MS);
-    shop.assert_nothing_is_lost();
-    shop.step_first_clocks(2, 0);
+    shop.mend_clocks_and_give_time();
     shop.sim.run_for(secs(10));
     shop.assert_nothing_is_lost();
 }
 
 #[test]
-fn two_clocks_that_are_behind_the_logs_have_no_say_however_few_members_return() {
-    for returning in [3, 4] {
+fn an_order_needs_three_right_clocks_however_few_members_return() {
+    for (returning, offset_ms) in [(3, -HOUR_MS), (4, -HOUR_MS), (3, 31 * DAY_MS)] {
         let mut shop = Shop::open();
-        shop.cut_power(60, returning, 2, -HOUR_MS);
+        shop.cut_power(60, returning, 2, offset_ms);
+        shop.mend_clocks_and_give_time();
+        shop.assert_nothing_is_lost();
         shop.assert_errors_within(0..=5);
     }
-}
-
-#[test]
-fn two_fast_clocks_do_not_outvote_the_one_other_member_that_returns() {
-    let mut shop = Shop::open();
-    shop.cut_power(5, 3, 2, 31 * DAY_MS);
-    shop.assert_nothing_is_lost();
-    shop.assert_errors_within(0..=5);
 }
 
 #[test]
@@ -108,7 +101,7 @@ fn with_every_clock_slow_the_nodes_guess_by_their_logs_and_wait() {
         shop.sim.run_for(secs(quiet_s));
         shop.cut_power(20, 5, 5, -40 * DAY_MS);
         shop.assert_errors_within(-20_000 - stale_ms..=-20_000);
-        shop.end_wait_by_mending_clocks();
+        shop.mend_clocks_and_give_time();
         shop.assert_errors_within(0..=5);
     }
 }
@@ -121,8 +114,8 @@ fn an_operator_makes_the_time_follow_the_clocks_either_way() {
         shop.sim.run_for(secs(5));
         shop.assert_errors_within(offset_ms..=offset_ms);
         assert_eq!(shop.chart(), if offset_ms < 0 { "h." } else { ".." });
-        // A jump that was accepted is what the logs prove from then on.
         shop.cut_power(1, 5, 5, offset_ms);
+        shop.give_false_time();
         shop.assert_errors_within(offset_ms..=offset_ms + 5);
     }
 }
@@ -135,6 +128,7 @@ fn a_member_that_missed_a_jump_back_does_not_undo_it_after_a_power_cut() {
     shop.sim.set_time(-DAY_MS);
     shop.sim.run_for(secs(1));
     shop.cut_power(1, 5, 5, -DAY_MS);
+    shop.give_false_time();
     shop.assert_errors_within(-DAY_MS..=5 - DAY_MS);
 }
 
@@ -149,6 +143,7 @@ fn a_jump_back_that_was_accepted_by_mistake_is_undone_with_no_loss() {
         if fails_over {
             shop.sim.run_for(ms(20));
             shop.cut_power(1, 5, 0, 0);
+            shop.give_time();
         }
         shop.sim.run_for(secs(500));
         shop.assert_nothing_is_lost();
@@ -220,8 +215,9 @@ fn a_restart_of_all_nodes_does_not_settle_a_dispute() {
         shop.step_first_clocks(wrong, 31 * DAY_MS);
         shop.sim.run_for(secs(3));
         shop.cut_power(20, 5, wrong, after_ms);
-        if after_ms != 0 {
-            shop.end_wait_by_mending_clocks();
+        match after_ms {
+            0 => shop.give_time(),
+            _ => shop.mend_clocks_and_give_time(),
         }
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(0..=5);
@@ -244,36 +240,28 @@ fn members_whose_clocks_jump_while_they_are_down_wait_for_those_that_are_out_of_
     shop.assert_errors_within(0..=5);
 }
 
-/// No node can tell this from an ordinary outage of an hour: see `journal/waiting-for-the-time.md`.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_clocks_that_all_jump_forward_in_a_power_cut_free_no_seat() {
-    let mut shop = Shop::open();
-    shop.cut_power(5, 5, 5, HOUR_MS);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
+fn clocks_that_jump_forward_in_a_power_cut_free_no_seat() {
+    for (wrong, offset_ms) in [(3, HOUR_MS), (4, HOUR_MS), (5, HOUR_MS), (5, 5000)] {
+        let mut shop = Shop::open();
+        shop.cut_power(5, 5, wrong, offset_ms);
+        shop.mend_clocks_and_give_time();
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(0..=5);
+    }
 }
 
-/// Nor this from an ordinary one of a minute.
+/// No node can tell this from an outage of an hour.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_clocks_that_all_lose_half_of_a_power_cut_keep_no_seat_held() {
-    let mut shop = Shop::open();
-    shop.hold(1, 100_000);
-    shop.cut_power(120, 5, 5, -60_000);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
-}
-
-#[test]
-fn three_fast_clocks_after_a_power_cut_free_no_seat() {
+fn assumed_an_operator_whose_clock_is_as_fast_as_three_wall_clocks_frees_seats_early() {
     let mut shop = Shop::open();
     shop.cut_power(5, 5, 3, HOUR_MS);
-    shop.end_wait_by_mending_clocks();
-    shop.assert_nothing_is_lost();
-    shop.assert_errors_within(0..=5);
+    shop.give_false_time();
+    assert_eq!(shop.chart(), "..");
 }
 
 #[test]
-fn nor_do_they_while_a_sixth_machine_has_yet_to_boot() {
+fn three_fast_clocks_free_no_seat_while_a_sixth_machine_has_yet_to_boot() {
     let mut shop = Shop::open();
     let late = shop.sim.add_node(shop.sim.site("nyc5"));
     shop.sim.enlist(late);
@@ -282,59 +270,44 @@ fn nor_do_they_while_a_sixth_machine_has_yet_to_boot() {
     shop.sim.start(late);
     shop.sim.run_for(secs(10));
     shop.end_wait_by_mending_clocks();
+    shop.give_time();
     shop.assert_nothing_is_lost();
 }
 
+/// That metro takes the order, and passes the time on.
 #[test]
 fn nor_do_five_beside_a_metro_that_boots_with_right_ones() {
     let mut shop = Shop::open_in(&[5, 5]);
     shop.reboot_all(10, 5, HOUR_MS);
-    shop.end_wait_by_mending_clocks();
+    shop.give_time();
     shop.assert_nothing_is_lost();
 }
 
 #[test]
-fn clocks_that_are_slow_by_less_than_an_outage_do_not_outvote_two_that_are_right_or_lost() {
-    for (returning, slow) in [(5, 3), (3, 1), (3, 2), (4, 3)] {
-        let mut shop = Shop::open();
-        shop.hold(1, 100_000);
-        shop.cut_power(120, returning, slow, -60_000);
-        shop.end_wait_by_mending_clocks();
-        shop.assert_nothing_is_lost();
+fn clocks_that_lose_part_of_a_power_cut_keep_no_seat_held() {
+    for (returning, slow) in [(5, 5), (5, 4), (5, 3), (3, 1), (3, 2), (4, 3)] {
+        for offset_ms in [-60_000, -5500] {
+            let mut shop = Shop::open();
+            shop.hold(1, 100_000);
+            shop.cut_power(120, returning, slow, offset_ms);
+            shop.mend_clocks_and_give_time();
+            shop.assert_nothing_is_lost();
+            shop.assert_errors_within(0..=5);
+        }
     }
 }
 
 #[test]
-fn an_operator_can_side_with_three_clocks_against_two() {
-    for offset_ms in [-60_000, HOUR_MS] {
+fn two_wrong_clocks_after_a_power_cut_need_no_mending() {
+    for (wrong, offset_ms) in [(1, -60_000), (1, HOUR_MS), (2, -60_000), (2, HOUR_MS)] {
         let mut shop = Shop::open();
-        shop.cut_power(120, 5, 2, offset_ms);
-        shop.end_wait_by_accepting_time();
-        shop.assert_nothing_is_lost();
-        shop.assert_errors_within(0..=5);
-    }
-}
-
-/// No node can tell this from a longer outage and three slow clocks.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_wrong_clocks_after_a_power_cut_need_no_operator() {
-    let mut shop = Shop::open();
-    shop.cut_power(120, 5, 2, HOUR_MS);
-    assert!(!shop.sim.is_in_doubt_of_time(), "KNOWN BUG: the nodes wait");
-}
-
-#[test]
-fn one_wrong_clock_after_a_power_cut_needs_no_operator() {
-    for offset_ms in [-60_000, HOUR_MS] {
-        let mut shop = Shop::open();
-        shop.cut_power(120, 5, 1, offset_ms);
+        shop.cut_power(120, 5, wrong, offset_ms);
+        shop.give_time();
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(0..=5);
     }
 }
 
-/// No node can tell this from a shorter outage in which the other two clocks became as fast.
 #[test]
 fn one_mended_clock_beside_two_lost_members_gives_the_right_time_once_accepted() {
     let mut shop = Shop::open();
@@ -342,7 +315,7 @@ fn one_mended_clock_beside_two_lost_members_gives_the_right_time_once_accepted()
     shop.sim.run_for(secs(5));
     shop.hold(1, 100_000);
     shop.cut_power(120, 3, 1, 0);
-    shop.end_wait_by_accepting_time();
+    shop.give_time();
     shop.assert_nothing_is_lost();
 }
 
@@ -352,5 +325,6 @@ fn a_jump_back_that_is_undone_by_a_restart_of_all_nodes_frees_no_seat() {
     shop.sim.set_time(-HOUR_MS);
     shop.sim.run_for(secs(10));
     shop.cut_power(1, 5, 5, 0);
+    shop.give_time();
     assert_eq!(shop.chart(), "h.", "a hold of ten minutes lapsed in seconds");
 }

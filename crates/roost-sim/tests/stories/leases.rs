@@ -112,6 +112,7 @@ fn members_that_restart_keep_the_promises_that_they_have_forgotten() {
     sim.declare_lost(owner);
     sim.run_for(ms(100));
     sim.others(&[owner]).into_iter().for_each(|id| sim.restart(id));
+    sim.stand_by_with_time_for(&sim.nodes().take(5).filter(|&id| id != owner).collect::<Vec<_>>());
     put(&mut sim, neighbour, &register, 2);
     sim.finish();
 }

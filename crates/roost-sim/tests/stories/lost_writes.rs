@@ -120,6 +120,7 @@ fn a_shard_that_has_forgotten_a_departure_never_serves_though_no_record_crosses(
         let Past { sim, register, .. } = &mut past;
         sim.isolate(&london);
         london.iter().for_each(|&id| sim.restart(id));
+        sim.stand_by_with_time_for(&london);
         sim.run_for(secs(5));
         sim.recover_without_audit();
         // That was for New York. They now wait for the shard that has gone back.
@@ -151,6 +152,7 @@ fn a_shard_that_went_back_while_cut_off_sends_nothing_and_stops_when_the_cut_hea
     let london = past.london();
     past.sim.isolate(&london);
     past.rewind_london();
+    past.sim.stand_by_with_time_for(&london);
     let Past { sim, register, .. } = &mut past;
     sim.run_for(secs(5));
     sim.recover_without_audit();
@@ -293,6 +295,7 @@ fn a_metro_with_five_old_disks_that_is_cut_off_serves_no_object_that_has_left() 
     past.move_register_and_write("nyc1", 2);
     past.sim.isolate(&past.london());
     past.rewind_london();
+    past.sim.stand_by_with_time_for(&past.london());
     let Past { sim, register, .. } = &mut past;
     sim.run_for(secs(30));
     assert_eq!(get(sim, sim.node("lon1"), register), None);
@@ -307,6 +310,7 @@ fn a_metro_that_restarts_while_cut_off_serves_once_the_cut_heals_or_an_operator_
         let (london, Past { mut sim, register, .. }) = (past.london(), past);
         sim.isolate(&london);
         london.iter().for_each(|&id| sim.restart(id));
+        sim.stand_by_with_time_for(&london);
         sim.run_for(secs(5));
         assert_eq!(get(&mut sim, london[0], &register), None);
         end_wait(&mut sim);
@@ -374,6 +378,7 @@ fn known_bug_a_metro_that_restarts_beside_a_lost_one_needs_no_operator() {
     let (london, Past { mut sim, register, .. }) = (past.london(), past);
     sim.nodes().for_each(|id| sim.crash(id));
     london.iter().for_each(|&id| sim.start(id));
+    sim.stand_by_with_time();
     sim.run_for(secs(30));
     assert_eq!(get(&mut sim, london[0], &register), holds(1), "KNOWN BUG: its audit waits");
 }
@@ -385,6 +390,7 @@ fn assumed_an_order_to_skip_the_audit_gives_an_object_of_five_old_disks_a_second
     past.move_register_and_write("nyc1", 2);
     past.sim.isolate(&past.london());
     past.rewind_london();
+    past.sim.stand_by_with_time_for(&past.london());
     past.sim.run_for(secs(5));
     let alarm = catch_unwind(AssertUnwindSafe(|| {
         past.sim.recover_without_audit();

@@ -137,6 +137,7 @@ fn mail_that_waits_for_an_answer_outlasts_its_leader_and_arrives_once() {
     sim.run_for(secs(2));
     crash_all_in(&mut sim, "nyc");
     london.into_iter().chain(new_york).for_each(|node| sim.restart(node));
+    sim.stand_by_with_time();
     sim.run_for(secs(30));
     let diary = sim.diary(gateway, hall).expect("the receiver answers calls");
     assert_eq!(diary.iter().filter(|note| matches!(note, Note::Received { .. })).count(), 3);

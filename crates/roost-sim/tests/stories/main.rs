@@ -106,6 +106,7 @@ mod tasks;
 mod timed_shop;
 mod timer_floods;
 mod trusted_keys;
+mod unmeasured_time;
 mod upgrades;
 mod visitor_keys;
 mod watched_rows;

@@ -170,10 +170,12 @@ fn two_paused_peers_do_not_take_the_time_below_the_logs() {
 
 /// No node can tell this from two members that stayed up while every wall clock jumped.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_time_is_late_if_every_member_that_kept_it_was_paused() {
-    let sim = restart_beside_paused_members(2);
-    assert!(worst_error(&sim) < secs(1), "KNOWN BUG: the time is late by the pause");
+fn assumed_the_time_is_late_until_it_is_accepted_if_every_member_that_kept_it_was_paused() {
+    let mut sim = restart_beside_paused_members(2);
+    assert!((secs(39)..secs(41)).contains(&worst_error(&sim)));
+    sim.accept_true_time();
+    sim.run_for(secs(1));
+    assert_true_time(&sim);
 }
 
 #[test]

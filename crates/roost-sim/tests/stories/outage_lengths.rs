@@ -1,4 +1,4 @@
-//! A clock that kept running measures an outage. Wall clocks do only if none did, up to a day.
+//! A clock that kept running measures an outage. If none did, an operator must say how long it was.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ fn assert_on_time(shop: &mut Shop) {
 #[test]
 fn one_machine_that_did_not_reboot_keeps_wrong_clocks_from_measuring_the_outage() {
     for rebooting in [0, 3, 4] {
-        for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
+        for offset_ms in [HOUR_MS, 31 * DAY_MS, -60_000, -40 * DAY_MS] {
             let mut shop = Shop::open();
             interrupt(&mut shop, rebooting, offset_ms);
             // A lone machine that is behind the wall clocks may have been paused.
@@ -44,24 +44,6 @@ fn one_machine_that_did_not_reboot_keeps_wrong_clocks_from_measuring_the_outage(
             assert_on_time(&mut shop);
         }
     }
-}
-
-#[test]
-fn two_machines_that_did_not_reboot_outweigh_clocks_that_are_slow_by_less_than_the_outage() {
-    for rebooting in [0, 3] {
-        let mut shop = Shop::open();
-        interrupt(&mut shop, rebooting, -60_000);
-        assert_on_time(&mut shop);
-    }
-}
-
-/// No node can tell this from right clocks beside a region that is ahead.
-#[test]
-fn another_region_casts_doubt_on_clocks_that_are_slow_by_less_than_the_outage() {
-    let mut shop = Shop::open_in(&[5, 5]);
-    interrupt(&mut shop, 5, -60_000);
-    shop.end_wait_by_mending_clocks();
-    assert_on_time(&mut shop);
 }
 
 #[test]
@@ -79,7 +61,7 @@ fn a_node_that_is_still_joining_keeps_fast_clocks_from_measuring_a_power_cut() {
 
 #[test]
 fn another_region_measures_a_power_cut() {
-    for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
+    for offset_ms in [HOUR_MS, 31 * DAY_MS, -60_000, -40 * DAY_MS] {
         let mut shop = Shop::open_in(&[5, 5]);
         interrupt(&mut shop, 5, offset_ms);
         assert_on_time(&mut shop);
@@ -113,31 +95,23 @@ fn a_slow_clock_among_the_last_three_members_delays_nothing_if_any_clock_ran() {
 }
 
 #[test]
-fn right_clocks_measure_a_power_cut_everywhere_of_up_to_a_day() {
-    let mut shop = Shop::open();
-    shop.cut_power(23 * 3600, 5, 0, 0);
-    shop.assert_errors_within(0..=5);
-    assert_eq!(shop.chart(), "..");
-}
-
-#[test]
-fn a_gap_of_over_a_day_stops_the_cluster_until_it_is_accepted() {
-    for wrong in [3, 5] {
+fn a_power_cut_everywhere_of_any_length_stops_the_cluster_until_the_time_is_accepted() {
+    for (outage_s, chart) in [(1, "h."), (23 * 3600, ".."), (25 * 3600, "..")] {
         let mut shop = Shop::open();
-        shop.cut_power(5, 5, wrong, 25 * HOUR_MS);
-        shop.assert_errors_within(-6000..=-5000);
-        shop.end_wait_by_accepting_time();
-        shop.assert_errors_within(25 * HOUR_MS..=25 * HOUR_MS);
-        assert_eq!(shop.chart(), "..");
+        shop.cut_power(outage_s, 5, 0, 0);
+        shop.give_time();
+        shop.assert_errors_within(0..=5);
+        assert_eq!(shop.chart(), chart);
     }
 }
 
 #[test]
-fn clocks_that_falsely_show_such_a_gap_lose_nothing() {
+fn clocks_that_falsely_show_a_gap_of_over_a_day_lose_nothing() {
     for wrong in [3, 5] {
         let mut shop = Shop::open();
         shop.cut_power(5, 5, wrong, 25 * HOUR_MS);
-        shop.end_wait_by_mending_clocks();
+        shop.assert_errors_within(-6000..=-5000);
+        shop.mend_clocks_and_give_time();
         assert_on_time(&mut shop);
     }
 }
@@ -177,6 +151,8 @@ fn a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_rebo
         shop.sim.run_for(secs(2));
         shop.sim.mend_links();
         shop.sim.run_for(secs(10));
+        shop.sim.accept_time();
+        shop.sim.run_for(secs(3));
         shop.sim.go_without_lost_shards();
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(-HOUR_MS..=5 - HOUR_MS);
@@ -189,6 +165,6 @@ fn a_process_that_missed_a_jump_forward_does_not_keep_a_power_cut_from_counting(
     shop.sim.kill(NodeId(4));
     shop.sim.set_time(300_000);
     interrupt(&mut shop, 4, 300_000);
-    shop.end_wait_by_accepting_time();
+    shop.give_false_time();
     shop.assert_nothing_is_lost();
 }

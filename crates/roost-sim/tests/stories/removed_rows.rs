@@ -11,7 +11,7 @@ const KEPT: usize = 3;
 fn emptied_cart() -> (Sim, Object) {
     let (mut sim, cart) = (Sim::new(Seed(7)), Object::new(Class::Cart, "ann@nyc1"));
     sim.set_checkpoint_bytes(32 << 20);
-    sim.nodes().for_each(|id| sim.restart(id));
+    sim.restart_all();
     sim.run_for(secs(5)); // What was replayed is checkpointed early.
     let items = 1000..=2000;
     let adds = items.clone().map(|item| Call::Add { item, qty: 1 });

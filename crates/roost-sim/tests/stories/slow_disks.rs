@@ -31,7 +31,7 @@ fn shards_recover_from_a_power_cut_beside_a_slow_disk() {
     for sync in [ms(500), ms(1500)] {
         let mut sim = cluster(&[5], 1);
         let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("nyc2"));
-        sim.nodes().for_each(|id| sim.restart(id));
+        sim.restart_all();
         sim.slow_disk(sim.node("nyc3"), sync);
         assert!(takes_a_write_within(&mut sim, secs(30), gateway, &register), "{sync:?}");
         sim.wait_until_healthy();

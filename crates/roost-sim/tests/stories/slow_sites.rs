@@ -17,6 +17,7 @@ fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration, limit: Durat
     slow_down(&mut sim, "nyc5", round_trip);
     sim.nodes().for_each(|id| sim.crash(id));
     sim.nodes().for_each(|id| sim.start(id));
+    sim.stand_by_with_time();
     let recovers = sim.run_until(limit, |sim| sim.health().is_ok());
     sim.mend_links();
     sim.finish();

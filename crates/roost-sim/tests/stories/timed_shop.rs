@@ -65,10 +65,11 @@ impl Shop {
 
     #[track_caller]
     pub fn assert_it_waits_for_the_time(&self) {
-        assert!(self.sim.is_in_doubt_of_time());
+        assert!(self.sim.waits_for_time());
         assert_eq!(self.sim.owner(&self.hall), None);
     }
 
+    /// For a wait beside one machine that has not rebooted.
     #[track_caller]
     pub fn end_wait_by_mending_clocks(&mut self) {
         self.assert_it_waits_for_the_time();
@@ -76,8 +77,25 @@ impl Shop {
         self.sim.run_for(secs(3));
     }
 
+    /// Every machine has rebooted, and the operator's clock is right.
     #[track_caller]
-    pub fn end_wait_by_accepting_time(&mut self) {
+    pub fn give_time(&mut self) {
+        self.assert_it_waits_for_the_time();
+        self.sim.accept_time_after_reboot();
+        self.sim.run_for(secs(3));
+    }
+
+    /// The same, but too few wall clocks are right. Neither the order nor mending them is enough.
+    #[track_caller]
+    pub fn mend_clocks_and_give_time(&mut self) {
+        self.give_time();
+        self.end_wait_by_mending_clocks();
+        self.give_time();
+    }
+
+    /// The operator's clock is as wrong as most wall clocks.
+    #[track_caller]
+    pub fn give_false_time(&mut self) {
         self.assert_it_waits_for_the_time();
         self.sim.accept_time();
         self.sim.run_for(secs(3));

@@ -94,6 +94,9 @@ fn a_start_with_a_wrong_clock_does_no_harm_alone_or_after_a_power_cut() {
         restarted.iter().for_each(|&id| sim.crash(id));
         [owner, sim.node("nyc2")].into_iter().for_each(|id| sim.step_clock(id, offset_ms));
         sim.heal();
+        if restarted.len() == sim.nodes().count() {
+            sim.stand_by_with_time();
+        }
         assert!(sim.run_until(secs(30), |sim| sim.owner(&hall) == Some(owner)));
         assert_a_new_hold_lapses(&mut sim, &hall, ms(50));
         assert!(time_of(&mut sim, &hall).1.abs() < 100);
@@ -110,7 +113,13 @@ fn assert_an_even_split_takes_the_true_time(sites: usize, wrong: [&str; 2], offs
     sim.nodes().skip(4).for_each(|id| sim.declare_lost(id));
     wrong.into_iter().for_each(|site| sim.step_clock(sim.node(site), offset_ms));
     sim.nodes().take(4).for_each(|id| sim.start(id));
-    sim.run_for(secs(15));
+    sim.run_for(secs(5));
+    sim.accept_time_after_reboot();
+    sim.run_for(secs(1));
+    assert!(sim.waits_for_time(), "two right clocks are too few for an order");
+    sim.step_clock(sim.node(wrong[0]), 0);
+    sim.stand_by_with_time();
+    sim.run_for(secs(9));
 
     for site in ["nyc1", "nyc2", "nyc3", "nyc4"] {
         let (hall, gateway) = (object_key("seatmap", &format!("gig@{site}")), sim.node(site));
@@ -121,7 +130,7 @@ fn assert_an_even_split_takes_the_true_time(sites: usize, wrong: [&str; 2], offs
 }
 
 #[test]
-fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
+fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve_once_one_is_mended() {
     for offset_ms in [DAY_MS, -DAY_MS] {
         assert_an_even_split_takes_the_true_time(5, ["nyc1", "nyc2"], offset_ms);
     }
@@ -212,6 +221,7 @@ fn the_timers_of_sleeping_objects_that_are_ahead_ring_with_no_call_to_wake_them(
     sim.set_time(0);
     sim.nodes().for_each(|id| sim.crash(id));
     sim.heal();
+    sim.stand_by_with_time();
     sim.run_for(secs(8));
     assert_eq!(sim.total(|counters| counters.turns), 0);
     sim.run_for(secs(6));

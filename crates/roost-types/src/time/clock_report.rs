@@ -43,7 +43,8 @@ pub struct TimeNote {
     pub time: Timestamp,
     /// How many jumps back had been accepted.
     pub(super) setbacks: u32,
-    /// How far the node's wall clock was ahead of the time, if by more than is steered.
+    /// How far the node's wall clock was ahead of the time, if by more than is steered. Only release
+    /// 0.4.0 reads it, and without it would follow such a clock after a power cut.
     pub(super) fast_by_ms: u64,
 }
 

@@ -4,18 +4,18 @@
 //! A time that was kept by a monotonic clock has surely come, since a pause only makes it late. So
 //! has a time in a log. A node therefore goes by the latest of those that it hears of, and one member
 //! that ran on puts all others right. Three wall clocks of a shard include a right one, so they
-//! bound the truth from both sides: they steer the time, cap a peer's that has drifted, and measure
-//! an outage of up to a day in which every machine in reach rebooted.
+//! bound the truth from both sides: they steer the time, and cap a peer's that has drifted.
 //!
 //! If they are far from the time, it is *disputed*, and stays as it is until an operator accepts the
-//! jump: what it would expire cannot be brought back. An accepted jump back is a *setback*. Setbacks
-//! are counted, and a time from before one proves nothing.
+//! jump: what it would expire cannot be brought back. If every machine in reach has rebooted, there is
+//! no time until an operator gives it. An accepted jump back is a *setback*. Setbacks are counted, and
+//! a time from before one proves nothing.
 
 mod borrowing;
 mod copies;
-mod doubts;
 mod fellows;
 mod keeping;
+mod orders;
 mod pauses;
 mod reading;
 mod restarting;
@@ -26,11 +26,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use self::copies::{ClockNews, CopyMark};
+pub use self::orders::{OperatorsClock, TimeOrder};
 use self::pauses::Stopwatch;
 pub use self::reading::ClockReading;
 use self::reading::wall_jump_ms;
 pub use self::restarting::ClockSetting;
-pub use self::starting::LONGEST_UNMEASURED_OUTAGE;
 use self::starting::{Starter, Starting};
 use self::strangers::ClockRequest;
 use super::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, Walls};
@@ -83,6 +83,7 @@ pub struct ClusterClock {
     /// The offsets that the wall clock may take the time to before peers vouch for it again.
     vouched_offsets: Range,
     setbacks: u32,
+    trusts_own_clock: bool,
     /// `None` once the node keeps the time.
     start: Option<Starting>,
     readings: BTreeMap<NodeId, Reading>,
@@ -129,6 +130,7 @@ impl ClusterClock {
             follows_wall: true,
             vouched_offsets: Range::at(offset_of(machine)),
             setbacks: 0,
+            trusts_own_clock: false,
             start: Some(Starting::default()),
             readings: BTreeMap::new(),
             last_heard: BTreeMap::new(),
@@ -240,10 +242,10 @@ impl ClusterClock {
     }
 
     /// How far most wall clocks are ahead of the time, if only an operator can make the node follow
-    /// them. It may be next to nothing if the node [is in doubt](Self::is_in_doubt).
+    /// them. It may be next to nothing if the node [awaits an order](Self::awaits_order).
     pub fn dispute_ms(&self) -> Option<i64> {
         let is_too_far = self.keeps_time() && self.lag_ms.abs() > MAX_STEERING_MS;
-        (is_too_far || self.is_in_doubt()).then_some(self.lag_ms)
+        (is_too_far || self.awaits_order()).then_some(self.lag_ms)
     }
 
     /// Whether the wall clocks say that the time is late. Another shard's may not be, and a timer
@@ -310,24 +312,6 @@ impl ClusterClock {
             self.offset_ms = offset_of(machine);
         }
         self.revision += u64::from(self.follows_wall != followed_wall);
-    }
-
-    /// Ends the dispute in favour of the wall clocks, if they are still about `by_ms` ahead, which is
-    /// what the operator agreed to. So a second order changes nothing.
-    pub fn accept_jump(&mut self, by_ms: i64) {
-        self.review();
-        let is_agreed = |it: &i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
-        if let Some(jump_ms) = self.dispute_ms().filter(is_agreed) {
-            tracing::warn!(jump_ms, "the cluster's time jumps, by an operator's order");
-            if jump_ms < -MAX_STEERING_MS {
-                self.count_setback();
-            }
-            match self.keeps_time() {
-                true => self.set(self.time_ms() + jump_ms),
-                false => self.begin_to_keep(self.time_ms() + jump_ms),
-            }
-            self.lag_ms = 0;
-        }
     }
 
     fn count_setback(&mut self) {

@@ -240,7 +240,9 @@ fn check_timers(
 
 /// A floor that rested on a wrong clock could be above that of a later restore.
 async fn time_of_export(shards: &Shards, header: &Header, args: &Args) -> Result<Timestamp> {
+    let asked_at = crate::accept_time::own_clock();
     let ((_, now), exported) = (shards.report().await?, header.time()?);
+    crate::accept_time::require_true_time(asked_at, now)?;
     if !is_from_the_future(exported, now) {
         return Ok(exported);
     }

@@ -115,7 +115,7 @@ async fn cluster_whose_time_is_weeks_ago() -> Cluster {
 }
 
 #[tokio::test]
-async fn a_metro_that_returns_alone_after_weeks_can_be_given_the_time() {
+async fn a_dev_metro_that_returns_alone_after_weeks_finds_the_time() {
     let mut cluster = cluster_whose_time_is_weeks_ago().await;
     cluster.kill(&cluster.names()).await;
     cluster.forget_boots(&cluster.names());
@@ -123,13 +123,6 @@ async fn a_metro_that_returns_alone_after_weeks_can_be_given_the_time() {
         fs::remove_file(cluster.dir().join(name).join(FAULTS_FILE)).unwrap();
     }
     cluster.start(&NYC);
-    until("the outage is accepted", async || {
-        // The advice has the jump's size, which includes the time that the restart took.
-        let advice = cluster.roost(&["accept-time"]).await.failure()?;
-        let named = advice.split("--by-seconds ").nth(1)?.split('`').next()?.to_owned();
-        cluster.roost(&["accept-time", "--by-seconds", &named]).await.printed().find("jumped")
-    })
-    .await;
     for name in NYC {
         until_skew_is(&cluster, name, 0).await;
     }

@@ -60,6 +60,19 @@ impl Cluster {
         self.until_healthy(&NYC).await;
     }
 
+    /// The same five nodes as a test bed, which allows faults and needs no tokens.
+    pub async fn test_bed() -> Self {
+        let mut cluster = Self::empty();
+        cluster.write_lists();
+        let [topology, nodes] = [SITES_FILE, NODES_FILE].map(|file| cluster.dir().join(file));
+        let [topology, nodes] = [&topology, &nodes].map(|path| path.to_str().unwrap());
+        cluster.roost(&["init", "--test-bed", "--topology", topology, "--nodes", nodes]).await.ok();
+        cluster.relist().await;
+        cluster.start(&NYC);
+        cluster.until_healthy(&NYC).await;
+        cluster
+    }
+
     /// Gives the clients that are made from now on a new server's token.
     pub async fn renew_token(&mut self) {
         self.target.token = Some(self.token(&["server", "test"]).await);

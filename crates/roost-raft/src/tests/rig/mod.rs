@@ -132,6 +132,8 @@ impl Rig {
         let (map, classes) = (self.map.clone(), Arc::new(roost_sdk::App::new()));
         let now = Now { instant: Instant::default(), wall: Timestamp(self.now.0 / 1_000_000) };
         let mut cx = Context::new(NodeId(node), incarnation, now, map, classes);
+        // Its wall clocks are always right, and it has no operator.
+        cx.clock.trust_own_clock();
         let shards = Shards::open(&mut cx, self.machine(node).disk.open()).expect("no damage");
         let process = Process { cx, shards, started: self.now, pending: VecDeque::new() };
         assert!(self.machine(node).process.replace(process).is_none());

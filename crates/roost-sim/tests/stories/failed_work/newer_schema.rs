@@ -100,7 +100,7 @@ fn roll_back_under_messages(payout: &ObjectKey, delay_ms: u64) -> Sim {
     write(&mut sim, gateway, &sender, "send_credits", json!({"to": payout.id()}));
     sim.run_for(ms(delay_ms));
     sim.install(App::new().with_class::<Payout>());
-    sim.nodes().for_each(|id| sim.restart(id));
+    sim.restart_all();
     sim.run_for(secs(10));
     sim
 }
@@ -143,7 +143,7 @@ fn so_is_an_effect() {
     sim.set_hazards(Hazards { effect_time: Some(secs(1)), ..Hazards::default() });
     write(&mut sim, gateway, &payout, "mail", json!({}));
     sim.install(App::new().with_class::<Payout>());
-    sim.nodes().for_each(|id| sim.restart(id));
+    sim.restart_all();
     sim.run_for(secs(30));
     let work = listed(&mut sim, &payout);
     assert!(work.len() == 1 && work[0].kind == Kind::Effect, "{work:?}");

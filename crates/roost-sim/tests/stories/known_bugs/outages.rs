@@ -96,6 +96,7 @@ fn known_bug_plain_ids_are_created_though_one_far_machine_misses_a_power_cut_eve
     let missing = members.into_iter().find(|it| !nodes_in(&sim, "nyc").contains(it)).unwrap();
     sim.nodes().for_each(|id| sim.crash(id));
     sim.others(&[missing]).into_iter().for_each(|id| sim.start(id));
+    sim.stand_by_with_time();
     sim.run_for(secs(5));
     sim.recover_without_audit();
     assert!(new_york_creates(sim, &plain), "KNOWN BUG: its wide shard waits for all five");
@@ -127,16 +128,4 @@ fn known_bug_an_object_serves_though_its_import_was_killed() {
     sim.import(&backup);
     assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "a second run fails too");
     assert!(serves, "KNOWN BUG: it waits for the rest of the file");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_lone_metro_judges_stamps_though_a_member_misses_its_power_cut() {
-    let mut sim = cluster(&[5], 1);
-    register_in(&mut sim, "nyc1");
-    sim.nodes().for_each(|id| sim.crash(id));
-    sim.nodes().take(4).for_each(|id| sim.start(id));
-    sim.run_for(secs(15));
-    let clock = &sim.core(sim.node("nyc1")).unwrap().context().clock;
-    assert!(clock.can_tell_time(), "KNOWN BUG: the missing log may know a later time");
 }

@@ -1,6 +1,4 @@
-//! Expiry after a power cut of every machine, which only wall clocks can measure.
-//!
-//! No node can tell these two runs apart: see `journal/expiry-in-unmeasured-time.md`.
+//! Expiry after a power cut of every machine, which no clock has measured.
 
 use roost_sim::secs;
 use serde_json::Value;
@@ -14,6 +12,9 @@ fn secret_after_a_power_cut(outage_s: u64, jump_s: i64) -> Value {
     sim.nodes().for_each(|id| sim.step_clock(id, 1000 * jump_s));
     sim.nodes().for_each(|id| sim.start(id));
     sim.run_for(secs(10));
+    sim.nodes().for_each(|id| sim.step_clock(id, 0));
+    sim.run_for(secs(3));
+    sim.accept_time_after_reboot();
     secret(&mut sim)
 }
 
@@ -23,7 +24,6 @@ fn an_object_is_gone_after_a_power_cut_that_outlasts_its_span() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_clocks_that_all_jump_forward_in_a_power_cut_expire_no_object() {
-    assert_eq!(secret_after_a_power_cut(5, 3695), 4711, "KNOWN BUG: it had most of an hour left");
+fn clocks_that_all_jump_forward_in_a_power_cut_expire_no_object() {
+    assert_eq!(secret_after_a_power_cut(5, 3695), 4711, "it had most of an hour left");
 }

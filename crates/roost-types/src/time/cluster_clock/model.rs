@@ -1,6 +1,7 @@
 //! A seeded model of one shard's time alone: pauses, restarts, cuts and wrong wall clocks.
 
 use super::*;
+use crate::bugs::Bug;
 
 /// Enough for CI. After a change to the rule, try thousands.
 const SEEDS: u64 = 250;
@@ -12,6 +13,9 @@ const MEMBERS: usize = 5;
 
 /// Long enough for every reading from before to have run out.
 const SETTLING_MS: i64 = 2200;
+
+/// How far out an operator's clock may be. No wall clock is ever out by the same.
+const WRONG_WORD_MS: i64 = 420_000;
 
 /// What may go wrong in a run.
 #[derive(Clone, Copy)]
@@ -26,6 +30,13 @@ struct Faults {
     rebooting: usize,
 }
 
+impl Faults {
+    /// None is needed unless every machine may reboot.
+    fn has_operator(self) -> bool {
+        self.staying_up == 0 && self.rebooting == MEMBERS
+    }
+}
+
 #[derive(Default)]
 struct Machine {
     clock: Option<ClusterClock>,
@@ -37,9 +48,9 @@ struct Machine {
     side: u8,
     /// What its last process left, unless it has rebooted since.
     setting: Option<ClockSetting>,
+    /// It has had the time since it booted.
+    has_measured: bool,
 }
-
-type Check = fn(&Model, usize, &ClusterClock);
 
 struct Model {
     seed: u64,
@@ -49,17 +60,14 @@ struct Model {
     machines: [Machine; MEMBERS],
     /// The order in which clocks may go wrong, so that they may or may not be the paused ones.
     suspects: [usize; MEMBERS],
-    /// What it takes to stay on time.
-    on_time: Check,
 }
 
 impl Model {
     fn new(seed: u64, faults: Faults) -> Self {
         let (mut random, mut suspects) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 3, 4]);
         random.shuffle(&mut suspects);
-        let (machines, on_time) = (Default::default(), assert_on_time);
-        let mut model =
-            Self { seed, random, faults, truth: TRUE_START, machines, suspects, on_time };
+        let machines = Default::default();
+        let mut model = Self { seed, random, faults, truth: TRUE_START, machines, suspects };
         (0..MEMBERS).for_each(|node| model.start(node));
         (0..3).for_each(|_| model.tick());
         model
@@ -113,6 +121,7 @@ impl Model {
                 let setting = machine.clock.take().and_then(|clock| clock.setting());
                 machine.setting =
                     setting.filter(|_| node >= faults.rebooting || self.random.bool());
+                machine.has_measured = machine.setting.is_some();
             }
             2 | 3 if node < faults.paused && machine.clock.is_some() => machine.is_paused = true,
             4 if may_be_wrong => {
@@ -127,6 +136,7 @@ impl Model {
     fn tick(&mut self) {
         for machine in &mut self.machines {
             machine.log = machine.clock.as_ref().and_then(ClusterClock::note).or(machine.log);
+            machine.has_measured |= machine.clock.as_ref().is_some_and(ClusterClock::keeps_time);
         }
         self.truth += TICK_MS;
         for node in 0..MEMBERS {
@@ -150,15 +160,30 @@ impl Model {
         }
     }
 
-    fn is_in_doubt(&self) -> bool {
-        (0..MEMBERS).filter_map(|node| self.running(node)).any(ClusterClock::is_in_doubt)
+    fn waits(&self) -> bool {
+        (0..MEMBERS).filter_map(|node| self.running(node)).any(ClusterClock::awaits_order)
     }
 
-    fn accept_time(&mut self) {
-        for clock in self.machines.iter_mut().flat_map(|machine| &mut machine.clock) {
-            clock.dispute_ms().into_iter().for_each(|by_ms| clock.accept_jump(by_ms));
-        }
-        (0..SETTLING_MS / TICK_MS).for_each(|_| self.tick());
+    /// The operator's clock is so far out, and no jump is agreed to.
+    fn order(&mut self, node: usize, error_ms: i64) {
+        let (at, clock) = (self.now(node).instant, timestamp(self.truth + error_ms));
+        let order = TimeOrder { at, clock: OperatorsClock::at(clock), jump_ms: None };
+        let machine = &mut self.machines[node];
+        machine
+            .clock
+            .iter_mut()
+            .filter(|_| !machine.is_paused)
+            .for_each(|it| it.accept_time(order));
+    }
+
+    fn give_true_time(&mut self) {
+        assert!(self.waits(), "seed {}: no node waits", self.seed);
+        (0..MEMBERS).for_each(|node| self.order(node, 0));
+        self.tick();
+    }
+
+    fn all_serve(&self) -> bool {
+        (0..MEMBERS).filter_map(|node| self.running(node)).all(ClusterClock::is_confirmed)
     }
 
     /// Every node that keeps the time must be on time after each tick.
@@ -167,7 +192,7 @@ impl Model {
             self.tick();
             for node in 0..MEMBERS {
                 let keeper = self.running(node).filter(|clock| clock.keeps_time());
-                keeper.into_iter().for_each(|clock| (self.on_time)(self, node, clock));
+                keeper.into_iter().for_each(|clock| assert_on_time(self, node, clock));
             }
         }
     }
@@ -202,6 +227,11 @@ impl Model {
     fn run(mut self, check: &impl Fn(&Self, usize, &ClusterClock, i64)) {
         for _ in 0..25 {
             (0..self.random.u8(1..6)).for_each(|_| self.strike());
+            if self.faults.has_operator() {
+                let (node, error_ms) =
+                    (self.random.usize(..MEMBERS), self.random.choice([0, 0, WRONG_WORD_MS]));
+                self.order(node, error_ms.unwrap());
+            }
             let span_ms = self.random.choice([100, 300, 1000, 3000, 3000, 12_000]).unwrap();
             for quiet_ms in (1..=span_ms / TICK_MS).map(|ticks| ticks * TICK_MS) {
                 self.tick();
@@ -219,17 +249,22 @@ impl Model {
             }
         }
         (0..2 * SETTLING_MS / TICK_MS).for_each(|_| self.tick());
-        if self.is_in_doubt() {
-            let mut clocks = (0..MEMBERS).filter_map(|node| self.running(node));
+        if self.waits() {
+            let keepers = Vec::from_iter((0..MEMBERS).filter(|&it| self.machines[it].has_measured));
             let was_paused =
-                clocks.any(|it| it.keeps_time() && self.late_by_ms(it) > MAX_STEERING_MS);
-            let most_reboot = self.faults.staying_up == 0 && self.faults.rebooting == MEMBERS;
-            assert!(was_paused && most_reboot, "seed {}: right clocks leave a doubt", self.seed);
-            self.accept_time();
+                |node| self.running(node).is_some_and(|it| self.late_by_ms(it) > MAX_STEERING_MS);
+            let is_unmeasured = keepers.iter().copied().all(was_paused);
+            assert!(
+                is_unmeasured && self.faults.has_operator(),
+                "seed {}: a needless wait",
+                self.seed
+            );
+            self.give_true_time();
+            (0..SETTLING_MS / TICK_MS).for_each(|_| self.tick());
         }
         let clocks = || (0..MEMBERS).filter_map(|node| self.running(node));
         let times = || clocks().map(ClusterClock::time_ms);
-        assert!(clocks().all(ClusterClock::is_confirmed), "seed {}: a node waits", self.seed);
+        assert!(self.all_serve(), "seed {}: a node waits", self.seed);
         let spread_ms = times().max().unwrap() - times().min().unwrap();
         assert!(spread_ms <= TOLERANCE_MS, "seed {}: times are {spread_ms} ms apart", self.seed);
     }
@@ -314,9 +349,22 @@ fn no_jump_of_any_number_of_clocks_moves_the_time_while_one_machine_does_not_reb
     check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
 }
 
-fn assert_not_early(model: &Model, node: usize, clock: &ClusterClock) {
-    let (seed, early_ms) = (model.seed, -model.late_by_ms(clock));
-    assert!(early_ms <= TOLERANCE_MS, "seed {seed}: node {node} is {early_ms} ms early");
+#[test]
+fn nor_if_they_all_do_whatever_orders_come() {
+    check_any_clocks_and_reboots();
+}
+
+#[test]
+#[should_panic(expected = "ms late")]
+fn that_check_catches_nodes_that_take_an_order_unchecked() {
+    Bug::UncheckedTimeOrder.plant();
+    check_any_clocks_and_reboots();
+}
+
+fn check_any_clocks_and_reboots() {
+    let errors_ms = &[25_000, HOUR, 800 * HOUR];
+    let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, ..TWO_WRONG };
+    check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
 }
 
 fn assert_on_time(model: &Model, node: usize, clock: &ClusterClock) {
@@ -344,19 +392,22 @@ fn no_run_of_restarts_settles_a_dispute() {
         assert!((0..MEMBERS).all(|node| model.running(node).unwrap().dispute_ms().is_some()));
         model.set_clocks(0, |_| 0);
         model.stay_on_time_for(3000);
-        model.accept_time();
+        if (0..MEMBERS).all(|node| !model.running(node).unwrap().keeps_time()) {
+            model.give_true_time();
+        }
         model.stay_on_time_for(300);
-        assert!((0..MEMBERS).all(|node| model.running(node).unwrap().is_confirmed()));
+        assert!(model.all_serve(), "seed {seed}");
     }
 }
 
 /// In bursts only the same two clocks are ever wrong, and outages are shorter than their errors.
-fn put_clocks_right_during_outages(check: Check) {
+#[test]
+fn clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
     let error_ms = |random: &mut fastrand::Rng| {
         random.choice([-HOUR, -22_000, -12_000, 12_000, 20_000, HOUR]).unwrap()
     };
     for seed in 0..SEEDS {
-        let mut model = Model { on_time: check, ..Model::new(seed, TWO_WRONG) };
+        let mut model = Model::new(seed, TWO_WRONG);
         for _ in 0..5 {
             model.set_clocks(2, error_ms);
             model.stay_on_time_for(3000);
@@ -365,29 +416,11 @@ fn put_clocks_right_during_outages(check: Check) {
             model.set_clocks(2, error_ms);
             model.start_the_rest();
             model.stay_on_time_for(3000);
-            model.set_clocks(0, error_ms);
+            model.give_true_time();
             model.stay_on_time_for(SETTLING_MS);
-            assert!(!model.is_in_doubt(), "seed {seed}: right clocks leave a doubt");
+            assert!(model.all_serve(), "seed {seed}");
         }
     }
-}
-
-#[test]
-fn clocks_that_were_put_right_during_an_outage_make_the_time_neither_early_nor_far_late() {
-    put_clocks_right_during_outages(|model, node, clock| {
-        assert_not_early(model, node, clock);
-        assert!(model.late_by_ms(clock) <= MAX_STEERING_MS, "seed {}", model.seed);
-    });
-}
-
-/// Clocks within 10 s of each other count as agreeing.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
-    put_clocks_right_during_outages(|model, _, clock| {
-        let late_ms = model.late_by_ms(clock);
-        assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
-    });
 }
 
 #[test]
@@ -401,54 +434,67 @@ fn a_third_clock_that_joins_two_far_ahead_during_an_outage_moves_no_time() {
     model.stay_on_time_for(3000);
 }
 
-/// Two clocks are 20 s fast as all nodes stop. These are the errors as they start again.
-fn after_an_outage(outage_ms: i64, errors_ms: [i64; MEMBERS]) -> Model {
+/// The clocks are out by so much as all nodes stop, and as they start again 22 s later.
+fn after_an_outage(before_ms: [i64; MEMBERS], after_ms: [i64; MEMBERS]) -> Model {
     let mut model = Model::new(0, TWO_WRONG);
-    model.machines[..2].iter_mut().for_each(|machine| machine.wall_error_ms = 20_000);
-    model.stay_on_time_for(300);
-    model.stop_all_but(0);
-    model.truth += outage_ms;
-    for (node, error_ms) in errors_ms.into_iter().enumerate() {
-        model.machines[node].wall_error_ms = error_ms;
-        model.start(node);
-    }
-    (0..30).for_each(|_| model.tick());
-    model
-}
-
-/// The nodes' logs and clocks read the same in both runs, so any time would be wrong in one.
-#[test]
-fn two_mended_clocks_look_like_two_more_that_went_wrong_so_the_nodes_wait_in_both_runs() {
-    let mut mended = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
-    let spread = after_an_outage(2000, [20_000, 20_000, 0, 20_000, 20_000]);
-    for node in 0..MEMBERS {
-        assert_eq!(mended.now(node).wall, spread.now(node).wall);
-        assert!([&mended, &spread].iter().all(|model| model.running(node).unwrap().is_in_doubt()));
-    }
-    mended.set_clocks(0, |_| 0);
-    mended.stay_on_time_for(300);
-    assert!(!mended.is_in_doubt());
-}
-
-/// No node can tell this from an outage of 2 s with clocks that are still fast.
-#[test]
-fn most_clocks_that_are_put_right_during_a_longer_outage_give_the_right_time_once_accepted() {
-    let mut model = Model::new(0, TWO_WRONG);
-    model.set_clocks(MEMBERS, |_| 20_000);
+    model.machines.iter_mut().zip(before_ms).for_each(|(it, ms)| it.wall_error_ms = ms);
     model.stay_on_time_for(300);
     model.stop_all_but(0);
     model.truth += 22_000;
-    model.set_clocks(0, |_| 0);
+    model.machines.iter_mut().zip(after_ms).for_each(|(it, ms)| it.wall_error_ms = ms);
     (0..MEMBERS).for_each(|node| model.start(node));
     model.stay_on_time_for(3000);
-    model.accept_time();
-    model.stay_on_time_for(300);
-    assert!((0..MEMBERS).all(|node| model.running(node).unwrap().is_confirmed()));
+    model
 }
 
 #[test]
-fn a_slow_clock_and_two_that_were_already_fast_keep_no_node_waiting() {
-    let mut model = after_an_outage(60_000, [20_000, 20_000, -30_000, 0, 0]);
-    assert!((0..MEMBERS).all(|node| model.running(node).unwrap().keeps_time()));
+fn what_the_clocks_showed_before_an_outage_has_no_bearing_on_the_order() {
+    let two_fast = [20_000, 20_000, 0, 0, 0];
+    for (before_ms, after_ms) in
+        [(two_fast, [0, 0, -20_000, 0, 0]), ([20_000; MEMBERS], [0; MEMBERS])]
+    {
+        let mut model = after_an_outage(before_ms, after_ms);
+        model.give_true_time();
+        model.stay_on_time_for(300);
+        assert!(model.all_serve());
+    }
+}
+
+#[test]
+fn an_order_needs_three_wall_clocks_within_250_ms_of_the_operators() {
+    for (errors_ms, operators_ms, holds) in [
+        ([0, 0, 0, HOUR, -5000], 0, true),
+        ([0, 0, 0, HOUR, HOUR], 250, true),
+        ([0, 0, 0, HOUR, HOUR], HOUR, false),
+        ([0; MEMBERS], -251, false),
+        ([0; MEMBERS], 251, false),
+        ([0, 0, -5000, -5000, -5000], 0, false),
+        ([0, 0, 300, -300, HOUR], 0, false),
+    ] {
+        let mut model = after_an_outage([0; MEMBERS], errors_ms);
+        (0..MEMBERS).for_each(|node| model.order(node, operators_ms));
+        model.stay_on_time_for(300);
+        assert_eq!((model.all_serve(), model.waits()), (holds, !holds), "{errors_ms:?}");
+    }
+}
+
+#[test]
+fn an_order_that_was_held_up_gives_the_time_of_its_arrival() {
+    let mut model = after_an_outage([0; MEMBERS], [0; MEMBERS]);
+    let (at, clock) = (model.now(0).instant, OperatorsClock::at(timestamp(model.truth)));
+    model.stay_on_time_for(60_000);
+    model.machines[0].clock.as_mut().unwrap().accept_time(TimeOrder { at, clock, jump_ms: None });
     model.stay_on_time_for(300);
+    assert!(model.all_serve());
+}
+
+#[test]
+fn an_order_takes_the_time_below_the_logs_only_if_it_names_that_jump() {
+    let mut model = after_an_outage([0; MEMBERS], [-HOUR; MEMBERS]);
+    let (at, clock) = (model.now(0).instant, OperatorsClock::at(model.now(0).wall));
+    let node = model.machines[0].clock.as_mut().unwrap();
+    for (jump_ms, holds) in [(None, false), (Some(-HOUR / 2), false), (Some(22_000 - HOUR), true)] {
+        node.accept_time(TimeOrder { at, clock, jump_ms });
+        assert_eq!(node.keeps_time(), holds, "{jump_ms:?}");
+    }
 }

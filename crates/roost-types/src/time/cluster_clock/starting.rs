@@ -1,28 +1,27 @@
 //! How a node finds the time after its machine has booted.
 //!
-//! It takes the time of a clock that kept running: a fellow's, or else a stranger's. Only if there is
-//! none do the wall clocks say how much has passed since the logs ended. Two fellows decide at once.
-//! Anything less waits until every member of a shard has been heard, since one that is missing might
-//! know better. A shard in which so few stayed up needs them all anyway. If they
-//! contradict each other, it [waits on](super::doubts).
+//! It takes the time of a clock that kept running: a fellow's, or else a stranger's. Two fellows decide
+//! at once. Anything less waits until every member of a shard has been heard, since one that is missing
+//! might know better. A shard in which so few stayed up needs them all anyway.
+//!
+//! If no clock in reach kept running, the node waits for an [order](super::orders). Wall clocks cannot
+//! say how long the outage was, since a jump of theirs would look the same. Only a new cluster, which
+//! has nothing to lose, goes by them.
 
 use std::time::Duration;
 
 use super::{ClusterClock, timestamp};
+use crate::bugs::Bug;
 use crate::ids::NodeId;
 use crate::time::Instant;
 use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, Walls};
-use crate::time::clock_report::{ClockReport, Knowledge, TimeNote, millis, signed};
+use crate::time::clock_report::{ClockReport, Knowledge, TimeNote, signed};
 
 /// How long a node waits for a better answer. A stranger that takes longer is out of reach.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// As long as a recovery waits for a vote.
 const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(4);
-
-/// The longest outage that wall clocks alone can prove. They may have jumped instead, and believing
-/// them further could delete what is meant to last for days.
-pub const LONGEST_UNMEASURED_OUTAGE: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Starter {
@@ -41,7 +40,17 @@ pub(super) struct Starting {
     note: Option<(TimeNote, Instant)>,
     /// Since when the clocks of a shard's quorum have been heard.
     heard_since: Option<Instant>,
-    is_in_doubt: bool,
+    awaits_order: bool,
+}
+
+/// What a node can tell from the clocks that it hears.
+enum Finding {
+    /// It may take this time, unless it is still to hear more clocks.
+    Time {
+        time: i64,
+        is_final: bool,
+    },
+    Unmeasured,
 }
 
 impl Starting {
@@ -57,15 +66,14 @@ impl Starting {
 impl ClusterClock {
     pub(super) fn find_time(&mut self) {
         let Some(mut start) = self.start else { return };
-        let (now, mut kept) = (self.machine.instant, self.times());
-        let known = latest_believed(&kept, &self.logged_times(), &self.walls());
+        let (now, walls, mut kept) = (self.machine.instant, self.walls(), self.times());
+        let known = latest_believed(&kept, &self.logged_times(), &walls);
         let floor = known.unwrap_or(0);
         // A peer that is far behind that has been paused, and has not kept the time after all.
         kept.retain(|time| !time.is_far_behind(floor));
-        let walls = self.walls_by(|it| self.corrected_wall_of(it, floor));
         self.lag_ms = 0;
         if !walls.has_quorum() {
-            self.start = Some(Starting { heard_since: None, is_in_doubt: false, ..start });
+            self.start = Some(Starting { heard_since: None, awaits_order: false, ..start });
             return self.guess(floor, !kept.is_empty());
         }
         let is_borne_out = matches!(kept[..], [lone] if lone.widened().contains(floor))
@@ -74,67 +82,107 @@ impl ClusterClock {
             return self.begin_to_keep(floor);
         }
 
-        let reached = surely_reached(&walls, floor);
         let waited = now - *start.heard_since.get_or_insert(now);
-        let is_founding = start.starter == Starter::Founder && known.is_none();
-        let (running, is_complete) = (self.times_in_reach(), self.has_heard_a_whole_shard());
-        let (time, is_final) = if !kept.is_empty() {
-            // The keeper may have been paused briefly. If not, the clocks would steer it there anyway.
-            let time = if Range::at(reached).is_near(floor) { reached } else { floor };
-            (time, is_complete && waited >= PATIENCE)
-        } else if !running.is_empty() {
-            // It settles before a fellow whose contacts are all down goes by the wall clocks.
-            let has_waited = self.has_heard_its_contacts() || waited >= PATIENCE / 2;
-            (self.time_by(&running, start.starter, floor, reached), is_complete && has_waited)
-        } else if is_founding && walls.rule_out_later_than(reached) {
-            (reached, walls.has_a_whole_shard() || waited >= PATIENCE)
-        } else {
-            let is_too_far = known.is_some() && reached - floor > millis(LONGEST_UNMEASURED_OUTAGE);
-            let has_nothing_to_learn = walls.has_a_whole_shard()
-                && self.awaited().all(|it| self.is_heard(it))
-                && self.has_heard_every_stranger();
-            let has_waited = has_nothing_to_learn || (is_complete && waited >= PATIENCE);
-            (
-                if is_too_far { floor } else { reached },
-                has_waited && start.starter != Starter::Joiner,
-            )
+        let is_new = known.is_none() && self.setbacks == 0;
+        let finding = match self.find_by_running_clocks(&kept, floor, waited) {
+            Some(finding) => finding,
+            None if is_new => self.find_by_wall_clocks(start.starter, waited),
+            None => Finding::Unmeasured,
         };
-        let is_contradicted = known.is_some()
-            && start.starter != Starter::Joiner
-            && self.is_contradicted(time, floor);
-        if is_final && !is_contradicted {
-            return self.begin_to_keep(time);
-        }
-        if is_final && !start.is_in_doubt {
-            tracing::warn!("the clocks contradict each other, so the node waits for the time");
-        }
-        start.is_in_doubt = is_final;
-        if is_contradicted || kept.is_empty() && !is_founding {
-            self.ask_contacts();
+        let awaited_order = std::mem::take(&mut start.awaits_order);
+        match finding {
+            Finding::Time { time, is_final: true } => return self.begin_to_keep(time),
+            Finding::Time { time, .. } => self.set(time),
+            Finding::Unmeasured => {
+                known.into_iter().for_each(|time| self.set(time));
+                start.awaits_order = start.starter != Starter::Joiner
+                    && (waited >= PATIENCE || self.has_heard_everyone());
+            }
         }
         self.start = Some(start);
-        self.set(time);
-        // The wait may be long, and one slow clock must not keep expired tokens good meanwhile.
-        self.lag_ms = Range::allowed_by_most(&self.walls().all, 1).earliest - time;
-    }
-
-    /// Whether the node has heard all that it can, and lacks the time only since clocks disagree.
-    pub fn is_in_doubt(&self) -> bool {
-        self.start.is_some_and(|start| start.is_in_doubt)
-    }
-
-    /// The time by clocks that are `running` elsewhere. Any of them may be ahead, so the earliest
-    /// counts, and the wall clocks here cap it unless the logs show them to be slow.
-    fn time_by(&self, running: &[Range], starter: Starter, floor: i64, reached: i64) -> i64 {
-        let credible = running.iter().filter(|time| !time.is_far_behind(floor));
-        let Some(earliest) = credible.min_by_key(|time| time.latest) else { return floor };
-        // Wall clocks that agree with a far node are more precise than its reading.
-        if earliest.widened().contains(reached) {
-            return reached;
+        if !(is_new && start.starter == Starter::Founder) {
+            self.ask_contacts();
         }
-        let walls = self.guessed_bounds();
-        let is_capped = starter != Starter::Joiner && !walls.is_far_behind(floor);
-        earliest.earliest.min(if is_capped { walls.latest } else { i64::MAX }).max(floor)
+        // The wait may be long, and one slow clock must not keep expired tokens good meanwhile.
+        self.lag_ms = Range::allowed_by_most(&walls.all, 1).earliest - self.time_ms();
+        if start.awaits_order {
+            self.await_order(awaited_order);
+        }
+    }
+
+    fn await_order(&mut self, has_warned: bool) {
+        if !self.trusts_own_clock && !Bug::UnmeasuredOutage.is_planted() {
+            if !has_warned {
+                tracing::warn!(
+                    "no clock in reach is known to have measured the outage, so the node serves \
+                     nothing: check the wall clocks, and run `roost accept-time`"
+                );
+            }
+        } else if self.has_heard_a_whole_shard()
+            && let Some(time) = self.time_agreed_with(Range::at(signed(self.machine.wall)))
+        {
+            self.jump_to(time);
+        }
+    }
+
+    /// Whether the node has heard all that it can, and only an operator can give it the time.
+    pub fn awaits_order(&self) -> bool {
+        self.start.is_some_and(|start| start.awaits_order)
+    }
+
+    /// Whether the node lacks the time, though it is in service in a shard.
+    pub fn seeks_time(&self) -> bool {
+        self.start.is_some_and(|start| start.starter != Starter::Joiner)
+    }
+
+    /// By the one fellow that has `kept` the time, or else by the earliest of the others in reach.
+    /// `None` if no clock there has kept running.
+    fn find_by_running_clocks(
+        &self,
+        kept: &[Range],
+        floor: i64,
+        waited: Duration,
+    ) -> Option<Finding> {
+        let mut running = self.current_times_in_reach();
+        running.retain(|time| !time.is_far_behind(floor));
+        let (source, has_waited) = match kept.first() {
+            Some(&fellow) => (fellow, waited >= PATIENCE),
+            None => (
+                running.iter().copied().min_by_key(|time| time.latest)?,
+                waited >= PATIENCE / 2 || self.has_heard_its_contacts(),
+            ),
+        };
+        let by_walls = self.walls().bounds().nearest_to(source.earliest);
+        let is_alone = running.iter().filter(|it| it.is_near(source.earliest)).count() < 2;
+        let may_have_been_paused = is_alone && by_walls > source.earliest && self.seeks_time();
+        let is_final = has_waited && self.has_heard_a_whole_shard();
+        // A long pause of one machine looks like a jump of the wall clocks, so it has measured nothing.
+        if may_have_been_paused && source.is_far_behind(by_walls) && is_final {
+            return Some(Finding::Unmeasured);
+        }
+        // Wall clocks are more precise than a far node's reading. A short pause is made up at once,
+        // since they would steer the time there anyway.
+        let goes_by_walls = source.widened().contains(by_walls)
+            || (may_have_been_paused && source.is_near(by_walls));
+        let time = if goes_by_walls { by_walls } else { source.earliest };
+        Some(Finding::Time { time: time.max(floor), is_final })
+    }
+
+    /// For a node that hears of no earlier time at all.
+    fn find_by_wall_clocks(&self, starter: Starter, waited: Duration) -> Finding {
+        let walls = self.walls();
+        let time = walls.bounds().earliest;
+        let is_final = match starter {
+            Starter::Joiner => false,
+            Starter::Founder if walls.rule_out_later_than(time) => {
+                walls.has_a_whole_shard() || waited >= PATIENCE
+            }
+            Starter::Founder | Starter::Member => {
+                (walls.has_a_whole_shard() && self.has_heard_everyone())
+                    || (self.has_heard_a_whole_shard() && waited >= PATIENCE)
+            }
+        };
+        Finding::Time { time, is_final }
     }
 
     /// A start waits for every member's log, and what a log says does not suffer from a slow answer. A wall
@@ -151,8 +199,8 @@ impl ClusterClock {
             && self.shards.iter().any(|voters| voters.iter().filter(agrees).count() >= QUORUM)
     }
 
-    fn is_heard(&self, node: NodeId) -> bool {
-        node == self.me || self.readings.contains_key(&node)
+    fn has_heard_everyone(&self) -> bool {
+        self.awaited().all(|it| self.readings.contains_key(&it)) && self.has_heard_every_stranger()
     }
 
     /// Members that are declared lost are not waited for.
@@ -182,16 +230,6 @@ impl ClusterClock {
         }
         (self.start, self.steered_until) = (None, self.machine.instant);
     }
-
-    /// A clock that was fast when its node stopped still is, unless `floor` shows that it was mended.
-    /// So a restart does not settle a dispute.
-    pub(super) fn corrected_wall_of(&self, node: NodeId, floor: i64) -> Option<Range> {
-        let wall = self.wall_of(node)?;
-        let note = if node == self.me { self.own_note() } else { self.readings[&node].note() };
-        let by_ms = note.map_or(0, |note| note.fast_by_ms());
-        let corrected = Range { earliest: wall.earliest - by_ms, latest: wall.latest - by_ms };
-        Some(if corrected.is_far_behind(floor) { wall } else { corrected })
-    }
 }
 
 /// The latest of the times that were kept or logged. One may have drifted, so three wall clocks cap
@@ -204,15 +242,4 @@ fn latest_believed(kept: &[Range], logged: &[Range], walls: &Walls) -> Option<i6
         Range::allowed_by_most(&times, 1).earliest.max(Range::allowed_by_most(kept, 2).earliest);
     let truth = walls.bounds();
     Some(if truth.is_far_behind(most) { latest } else { latest.min(truth.latest.max(most)) })
-}
-
-/// The latest time that a right clock of some shard has surely reached. One that is far behind
-/// `floor` is wrong, and while only two are known to be, a right one is among the rest.
-fn surely_reached(walls: &Walls, floor: i64) -> i64 {
-    let by_shard = walls.by_shard.iter().filter_map(|shard| {
-        let (wrong, rest): (Vec<Range>, Vec<_>) =
-            shard.iter().partition(|it| it.is_far_behind(floor));
-        (wrong.len() < QUORUM).then(|| Range::allowed_by(&rest, QUORUM.min(rest.len())).earliest)
-    });
-    by_shard.max().unwrap_or(floor).min(walls.bounds().widened().latest).max(floor)
 }

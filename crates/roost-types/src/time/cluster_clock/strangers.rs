@@ -136,15 +136,13 @@ impl ClusterClock {
         self.readings_in_reach().filter_map(|it| it.time_at(self.machine.instant)).collect()
     }
 
-    /// The same, of those that have missed no setback.
+    /// The same, but for those that have missed a setback. An order reaches all nodes but two, so three
+    /// that count fewer setbacks had no need of it.
     pub(super) fn current_times_in_reach(&self) -> Vec<Range> {
         let current = self.readings_in_reach().filter(|it| it.setbacks() >= self.setbacks);
-        current.filter_map(|it| it.time_at(self.machine.instant)).collect()
-    }
-
-    pub(super) fn walls_of_strangers(&self) -> Vec<Range> {
-        let readings = self.strangers().filter_map(|node| self.lately_heard(node));
-        readings.map(|it| it.wall_at(self.machine.instant)).collect()
+        let current = Vec::from_iter(current.filter_map(|it| it.time_at(self.machine.instant)));
+        let all = self.times_in_reach();
+        if all.len() - current.len() >= QUORUM { all } else { current }
     }
 
     fn readings_in_reach(&self) -> impl Iterator<Item = Reading> {

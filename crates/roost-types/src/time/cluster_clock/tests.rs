@@ -51,6 +51,13 @@ impl Members {
         }
     }
 
+    /// The operator's clock is so far out.
+    fn accept_jump(&mut self, node: usize, error_ms: i64, jump_ms: i64) {
+        let clock = OperatorsClock::at(timestamp(TRUE_START + self.elapsed_ms + error_ms));
+        let at = self.machine(node).instant;
+        self.clocks[node].accept_time(TimeOrder { at, clock, jump_ms: Some(jump_ms) });
+    }
+
     /// The furthest that any running node's time is from the truth.
     fn worst_error_ms(&self) -> i64 {
         let error = |clock: &ClusterClock| clock.time_ms() - TRUE_START - self.elapsed_ms;
@@ -100,7 +107,7 @@ fn a_voter_that_joins_with_a_time_far_ahead_takes_nobody_along() {
     }
     members.errors_ms = [HOUR; 5];
     members.run_for(3000);
-    members.clocks[4].accept_jump(HOUR);
+    members.accept_jump(4, HOUR, HOUR);
     members.run_for(3000);
     assert!(members.clocks[0].has_foreign_time(NodeId(4)));
     assert!(members.clocks[4].has_foreign_time(NodeId(0)));
@@ -175,7 +182,7 @@ fn all_follow_when_most_clocks_are_set_and_an_operator_accepts_just_that_jump() 
     members.errors_ms = [0, 0, 0, -HOUR, -HOUR];
     members.run_for(200);
     for (accepted_ms, error_ms) in [(-HOUR, HOUR), (HOUR / 2, HOUR), (HOUR, 0), (HOUR, 0)] {
-        members.clocks.iter_mut().for_each(|clock| clock.accept_jump(accepted_ms));
+        (0..5).for_each(|node| members.accept_jump(node, 0, accepted_ms));
         members.run_for(200);
         assert_eq!(members.worst_error_ms(), error_ms);
     }
@@ -354,7 +361,7 @@ fn a_node_that_hears_one_peer_follows_it_through_a_jump_that_its_own_clock_made_
     let mut members = Members::start([-HOUR; 5]);
     members.errors_ms = [0; 5];
     members.run_for(200);
-    members.clocks[0].accept_jump(HOUR);
+    members.accept_jump(0, 0, HOUR);
     members.running = 2;
     members.run_for(2500);
     assert_eq!(members.worst_error_ms(), 0);
@@ -385,7 +392,7 @@ fn a_member_that_missed_a_jump_back_follows_it_even_if_its_own_clock_does_not() 
     let mut members = Members::start([HOUR; 5]);
     (members.running, members.errors_ms) = (4, [0, 0, 0, 0, HOUR]);
     members.run_for(3000);
-    members.clocks[..4].iter_mut().for_each(|clock| clock.accept_jump(-HOUR));
+    (0..4).for_each(|node| members.accept_jump(node, 0, -HOUR));
     members.running = 2;
     members.run_for(3000);
     // Two right clocks are too few to refute its time.
@@ -484,7 +491,7 @@ fn a_setting_from_before_a_jump_that_the_log_knows_of_is_not_taken_up() {
         let stale = members.clocks[0].setting().unwrap();
         members.errors_ms = [jump_ms; 5];
         members.run_for(200);
-        members.clocks[0].accept_jump(jump_ms);
+        members.accept_jump(0, jump_ms, jump_ms);
         let note = members.clocks[0].note();
         members.restart(0);
         members.clocks[0].resume_from(note);
