@@ -179,6 +179,10 @@ pub trait Rows: Send + Sync {
     #[doc(hidden)]
     fn prefetch(&self, _key: &[u8]) {}
 
+    /// Says that the turn has read the time. One that is refused returns no changes to say so.
+    #[doc(hidden)]
+    fn note_time_read(&self) {}
+
     /// The first `limit` rows of the range, taken in `direction`.
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)>;
 

@@ -1,6 +1,9 @@
 //! Serves a request that has passed the input gate: answers a repeat from its record, and otherwise
 //! runs it, records its answer and hands the reply to the output gate.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
 use roost_api::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
@@ -8,7 +11,7 @@ use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
 use roost_types::request::{
-    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, TIME_TOLERANCE, Timing, Verdict,
+    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::broadcast::is_renewer;
@@ -43,6 +46,10 @@ pub struct Serving {
     has_changed: bool,
     /// It only asks for events, which like a watch draws the object nowhere.
     is_listening: bool,
+    /// Set by its handler. `None` for a read, which cannot see the time.
+    pub has_read_time: Option<Arc<AtomicBool>>,
+    /// Its answer may show the object's time. So that is stored, and no later turn sees an earlier one.
+    shows_time: bool,
 }
 
 impl Owner<'_> {
@@ -59,6 +66,7 @@ impl Owner<'_> {
         }
         let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
         let mut serving = Box::new(Serving {
+            has_read_time: delivery.request.operation.writes().then(Arc::default),
             delivery,
             key,
             arrived,
@@ -68,6 +76,7 @@ impl Owner<'_> {
             deploy,
             has_changed: false,
             is_listening: false,
+            shows_time: false,
         });
         self.lift_if_empty(object);
         let rows = self.txn.space(&object.space);
@@ -237,10 +246,12 @@ impl Owner<'_> {
             _ => {}
         }
         let ending = result.as_ref().map_or(&Ending::Result, |it| &it.ending);
-        let has_shown_time = match &result {
-            Ok(done) => done.changes.reads_time && done.ending == Ending::Result,
+        let is_answer = match &result {
+            Ok(_) => matches!(ending, Ending::Result | Ending::Transient),
             Err(failure) => matches!(failure, Failure::Refused { .. }),
         };
+        let shows_time =
+            is_answer && serving.has_read_time.as_ref().is_some_and(|it| it.load(Relaxed));
         let is_postponed = matches!(ending, Ending::Postponed);
         match ending {
             Ending::Listening if let Some(call) = delivery.request.operation.call() => {
@@ -263,7 +274,9 @@ impl Owner<'_> {
             return self.conclude(object, serving, result, None);
         }
         let answer_bytes = result.as_ref().map_or(0, Bytes::len);
-        if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {
+        if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes)
+            || (shows_time && changes.is_empty() && !self.may_grow(object))
+        {
             return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
         if !self.tasks().has_room_for_request(object, &changes) {
@@ -280,8 +293,8 @@ impl Owner<'_> {
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
-        if has_shown_time && applied.is_none() && serving.key.is_none() {
-            self.store_shown_time(object, time);
+        if shows_time {
+            (object.header.time, serving.shows_time) = (object.header.time.max(time), true);
         }
         match applied.as_ref().and_then(|it| it.promise) {
             None if is_postponed => self.postpone(object, serving, applied),
@@ -294,16 +307,6 @@ impl Owner<'_> {
                 self.make_promise(object, id, &promise);
                 self.conclude(object, serving, Ok(id.placeholder()), applied);
             }
-        }
-    }
-
-    /// After a jump back, an object that has left memory runs on from its stored time. So a turn that
-    /// stores nothing else keeps that close. An empty object's time says when it retires, and stays.
-    fn store_shown_time(&mut self, object: &mut Object, time: Timestamp) {
-        let is_stale = object.header.schema.is_some() && time > object.header.time + TIME_TOLERANCE;
-        if is_stale && self.txn.log().may_grow(self.txn.cx) {
-            object.header.time = time;
-            self.save(object, Patch::default());
         }
     }
 
@@ -359,7 +362,7 @@ impl Owner<'_> {
         };
         let may_repeat = request.key.is_some() || delivery.has_open_try;
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
-        let logged = recorded || applied.is_some();
+        let logged = recorded || applied.is_some() || serving.shows_time;
         let hints = self.birth_hints(object, delivery);
         // What a write has just emptied is left to retire.
         let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);

@@ -28,7 +28,10 @@ impl Owner<'_> {
         time: Timestamp,
         changes: &Changes,
     ) -> bool {
-        let goes_by_time = changes.reads_time || object.expire_after.is_some();
+        // A timer may have fallen due in the pause, and must run first.
+        let goes_by_time = changes.reads_time
+            || object.expire_after.is_some()
+            || object.header.next_task.is_some();
         if !goes_by_time
             || changes.is_empty()
             || serving.was_deferred

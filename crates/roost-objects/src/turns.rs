@@ -187,6 +187,10 @@ impl Owner<'_> {
         }
         object.rate.count(self.txn.cx.now.instant);
         let time = object.time(self.txn.cx.now.wall);
+        let has_read_time = match &cause {
+            TurnCause::Request(serving) => serving.has_read_time.clone(),
+            TurnCause::Task(_) => None,
+        };
         let ticket = OwnerTicket {
             shard: self.txn.shard,
             term: self.state.term,
@@ -209,6 +213,7 @@ impl Owner<'_> {
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
                 recoveries: self.state.recoveries,
+                has_read_time,
                 retired_receipt: match object.life {
                     Life::Unborn => receipts(&self.txn, object).pop(),
                     Life::Here | Life::Left(_) => None,

@@ -49,6 +49,7 @@ impl Sim {
         let order =
             Input::AcceptTime(cx.incarnation, TimeOrder { at, clock, jump_ms: Some(jump_ms) });
         self.tally.note("orders of the time");
+        self.standby.has_ordered = true;
         self.deliver(id, order.into());
     }
 
@@ -83,17 +84,14 @@ impl Sim {
     }
 
     pub(crate) fn attend_to_standby(&mut self) {
-        let Standby { mut nodes, mut has_ordered } = std::mem::take(&mut self.standby);
-        let has_time = nodes.iter().any(|&id| self.keeps_time(id));
-        assert!(has_ordered || !has_time, "a node has found the time with no order");
-        nodes.retain(|&id| !self.keeps_time(id));
-        for &id in &nodes {
-            if self.awaits_order(id) {
-                self.order_time(id, 0);
-                has_ordered = true;
-            }
-        }
-        self.standby = Standby { nodes, has_ordered };
+        let (keepers, seekers): (Vec<_>, Vec<_>) =
+            self.standby.nodes.iter().partition(|&&id| self.keeps_time(id));
+        assert!(
+            self.standby.has_ordered || keepers.is_empty(),
+            "a node has the time with no order"
+        );
+        seekers.iter().for_each(|&id| self.order_time(id, 0));
+        self.standby.nodes = seekers;
     }
 
     /// Follows the runbook if nodes wait for the time. All must be in reach of each other.

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Location, Operation};
-use roost_types::time::{Instant, MAX_STEERING, Timestamp};
+use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
@@ -76,8 +76,6 @@ pub struct Object {
     pub space: Space,
     /// As last saved, apart from `time`. For an unborn object, made up from its slot's floor.
     pub header: Header,
-    /// No turn has seen a later time, whether or not it stored anything.
-    shown_time: Timestamp,
     pub life: Life,
     /// Only while it is empty.
     pub reservation: Option<Reservation>,
@@ -118,19 +116,7 @@ pub struct Object {
 impl Object {
     /// The time that a turn would see.
     pub fn time(&self, wall: Timestamp) -> Timestamp {
-        self.header.time.max(self.shown_time).max(self.header.convergence.object_time(wall))
-    }
-
-    /// Notes the time of a turn that is running. After a jump back the header takes it, so that the
-    /// object's time runs on from there.
-    fn keep_shown_time(&mut self, wall: Timestamp) {
-        if self.running {
-            self.shown_time = self.time(wall);
-        }
-        let lead = self.shown_time.since(self.header.convergence.object_time(wall));
-        if lead > MAX_STEERING && self.life == Life::Here {
-            self.header.time = self.time(wall);
-        }
+        self.header.time.max(self.header.convergence.object_time(wall))
     }
 
     pub fn location(&self, shard: ShardId) -> Option<Location> {

@@ -112,7 +112,6 @@ impl Objects {
             space,
             reservation: reservation.flatten(),
             header,
-            shown_time: txn.state.time_floor.get(),
             life,
             instance,
             class_as_of: None,
@@ -140,7 +139,6 @@ impl Objects {
 
     /// Queues the object if it has work. An unborn one is kept only that long.
     pub fn put_back(&mut self, mut object: Box<Object>, wall: Timestamp) {
-        object.keep_shown_time(wall);
         let queue = object.queue(wall);
         let has_work = queue.is_some();
         if let Some(queue) = queue.filter(|_| !object.running && object.queued != queue) {

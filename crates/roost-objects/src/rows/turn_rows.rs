@@ -1,5 +1,8 @@
 //! What a turn on an object's owner can read.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
 use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::codec;
@@ -18,6 +21,8 @@ pub struct TurnRows {
     pub recoveries: u64,
     /// The last receipt of an id that is unborn, and so has none among its rows.
     pub retired_receipt: Option<FileId>,
+    /// Shared with the request, if it may write.
+    pub has_read_time: Option<Arc<AtomicBool>>,
 }
 
 impl Rows for TurnRows {
@@ -31,6 +36,10 @@ impl Rows for TurnRows {
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
         self.rows.stride(range, limit)
+    }
+
+    fn note_time_read(&self) {
+        self.has_read_time.iter().for_each(|it| it.store(true, Relaxed));
     }
 
     fn tenant(&self) -> &str {

@@ -5,7 +5,6 @@
 mod capture;
 mod deploy;
 mod outputs;
-mod time_floor;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -25,7 +24,6 @@ use serde::de::DeserializeOwned;
 pub use self::capture::ChangeBuffer;
 pub use self::deploy::Deploys;
 pub use self::outputs::{EffectRun, OwnerOutputs};
-use self::time_floor::TimeFloor;
 pub use self::writer::RowWriter;
 use crate::rows::{
     Floor, RowsExt, UNUSED_SLOTS, VERSION_FLOOR, floor_in, slot_space, version_floor,
@@ -44,7 +42,6 @@ pub struct TxnState {
     /// As stored. Every write needs it.
     version_floor: Version,
     pub deploys: Deploys,
-    pub time_floor: TimeFloor,
 }
 
 impl TxnState {
@@ -55,7 +52,6 @@ impl TxnState {
             unsealed_bytes: 0,
             version_floor,
             deploys: Deploys::load(log),
-            time_floor: TimeFloor::default(),
         }
     }
 
@@ -99,7 +95,6 @@ impl<'a> Txn<'a> {
         state: &'a mut TxnState,
         log: Leader<'a>,
     ) -> Self {
-        state.time_floor.review(cx, &log);
         Self { cx, outputs, shard, state, log }
     }
 

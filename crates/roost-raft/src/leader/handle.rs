@@ -6,7 +6,7 @@ use roost_storage::{OpenRows, Patch, ReadTask, Room, ShardView, Space, SpaceView
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, SiteId, Term};
-use roost_types::time::{Instant, Timestamp};
+use roost_types::time::Instant;
 use roost_types::wire::raft::{Condition, LogEntry, QUORUM};
 
 use super::{Leadership, Withheld};
@@ -292,12 +292,6 @@ impl<'a> Leader<'a> {
     pub fn member_sites(&self, cx: &Context) -> Vec<SiteId> {
         let members = self.member.state.log().membership().nodes();
         members.map(|node| roster::site(&cx.map, node).unwrap_or(SiteId(u16::MAX))).collect()
-    }
-
-    /// By what this node has lately heard of them.
-    pub fn latest_time_of_members(&self, cx: &Context) -> Timestamp {
-        let members = self.member.state.log().membership().nodes();
-        members.filter_map(|node| cx.clock.time_reached_by(node)).max().unwrap_or_default()
     }
 
     /// The members that hold a current copy, and those that are silent, behind or being filled.

@@ -62,6 +62,7 @@ impl Draft {
 
     pub fn note_time_read(&self) {
         self.changes.borrow_mut().reads_time = true;
+        self.stored.note_time_read();
     }
 
     /// What this turn has made of the row, if it has written or removed it.

@@ -78,13 +78,7 @@ fn a_new_leader_ships_what_the_last_one_had_not() {
     sim.destroy(owner);
     put(&mut sim, 3);
     let last = backup.catch_up(&mut sim);
-    // That may have ended at a new base, before the log up to it was shipped.
-    sim.eventually(secs(1), |sim| {
-        backup.step(sim, 1.0);
-        let windows = backup.windows();
-        (windows.len() == 1).then_some(()).ok_or(format!("{windows:?}"))
-    });
-    assert_eq!(backup.gaps, 0);
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
     assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
     assert_eq!(value_at(&sim, &backup, last), Ok(Some(3)));
 }
@@ -100,7 +94,7 @@ fn a_node_that_returns_with_an_empty_disk_leads_again_without_a_gap() {
     sim.heal();
     sim.run_for(secs(10));
     ship_for(&mut sim, &mut backup, secs(10));
-    assert_eq!((backup.gaps, backup.windows().len()), (0, 1), "{:?}", backup.windows());
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
     assert_eq!(sim.owner(&register), Some(owner));
 }
 
@@ -117,7 +111,13 @@ fn what_is_not_yet_shipped_outlasts_checkpoints_and_a_power_cut() {
     sim.heal();
     sim.wait_until_healthy();
     backup.catch_up(&mut sim);
-    assert_eq!((backup.gaps, backup.windows().len()), (0, 1), "{:?}", backup.windows());
+    // That may have ended at a new base, before the log up to it was shipped.
+    sim.eventually(secs(1), |sim| {
+        backup.step(sim, 1.0);
+        let windows = backup.windows();
+        (windows.len() == 1).then_some(()).ok_or(format!("{windows:?}"))
+    });
+    assert_eq!(backup.gaps, 0);
     assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
 }
 

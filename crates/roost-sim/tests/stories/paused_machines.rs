@@ -5,7 +5,8 @@ use std::time::Duration;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{IdempotencyKey, Request, SendTime};
 use roost_core::time::Timestamp;
-use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
+use roost_sim::diarist::Note;
+use roost_sim::{Seed, Sim, diarist_key, metros, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{answer, read, write, write_request};
@@ -182,10 +183,21 @@ fn nor_does_one_that_it_takes_after_an_owner_read() {
 /// The hall's leader has just resumed from a pause of 8 s, in which no other could be elected. The
 /// last `down` members are down, and the processes of the rest stood still while their clocks ran.
 fn resume_leader(threads: usize, down: usize, is_hidden: bool) -> (Sim, ObjectKey, NodeId) {
+    resume_leader_after(|_| {}, threads, down, is_hidden)
+}
+
+/// The pause begins about 3 s after `before`.
+fn resume_leader_after(
+    before: fn(&mut Sim),
+    threads: usize,
+    down: usize,
+    is_hidden: bool,
+) -> (Sim, ObjectKey, NodeId) {
     let mut sim = Sim::threaded(Seed(7), &metros(&[5]), 1, threads);
     let hall = object_key("seatmap", "gig@nyc1");
     write(&mut sim, NodeId(0), &hall, "create", json!({"seats": 1}));
     sim.run_for(secs(5));
+    before(&mut sim);
     let members = Vec::from_iter(sim.nodes());
     let (up, down) = members.split_at(5 - down);
     down.iter().for_each(|&id| sim.crash(id));
@@ -224,6 +236,26 @@ fn nor_whether_it_has_a_stamp_or_the_wall_clock_shows_the_pause() {
             let case = (threads, down, is_hidden, is_stamped);
             assert!(is_held(&mut sim, owner, &hall), "it lapsed early: {case:?}");
         }
+    }
+}
+
+#[test]
+fn a_write_that_reads_no_time_does_not_pass_a_timer_that_fell_due_in_the_pause() {
+    let set_timer = |sim: &mut Sim| {
+        let timer = json!({"token": 1, "after_ms": 6000});
+        write(sim, NodeId(0), &diarist_key("lot@nyc1"), "charge_after", timer);
+    };
+    for threads in [0, 2] {
+        let (mut sim, _, owner) = resume_leader_after(set_timer, threads, 0, true);
+        let bid = write_request(&diarist_key("lot@nyc1"), "charge", json!({"token": 2}));
+        let bid = sim.begin_request(owner, bid);
+        sim.run_for(ms(5));
+        sim.nodes().for_each(|id| sim.resume(id));
+        assert!(sim.wait_for(bid).unwrap().answer.unwrap().result.is_ok());
+        sim.run_for(secs(1));
+        let diary = sim.diary(owner, "lot@nyc1").unwrap();
+        let place = |token| diary.iter().position(|it| *it == Note::Charged { token }).unwrap();
+        assert!(place(1) < place(2), "{diary:?}");
     }
 }
 

@@ -1,7 +1,7 @@
-//! No turn sees an earlier time than the one before it, even if that one stored nothing.
+//! No turn sees an earlier time than the one before it, even if that one stored nothing else.
 
 use roost_core::ids::{NodeId, ObjectKey};
-use roost_sim::{Seed, Sim, diarist_key, ms, secs};
+use roost_sim::{Seed, Sim, diarist_key, metros, ms, secs};
 use serde_json::json;
 
 use crate::known_bugs::setup::pin;
@@ -33,6 +33,11 @@ impl Asker {
         assert!(is_followed);
         asker.ask(1);
         (asker, fast)
+    }
+
+    fn of_an_unused_id() -> Self {
+        let sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        Self { sim, diarist: diarist_key("new@nyc1"), latest: 0 }
     }
 
     #[track_caller]
@@ -72,6 +77,17 @@ fn nor_when_its_leader_hands_over() {
 }
 
 #[test]
+fn nor_that_of_an_id_with_no_data_when_its_leader_dies() {
+    let (mut asker, fast) = Asker::beside_a_fast_clock();
+    asker.diarist = diarist_key("new@nyc1");
+    asker.ask(1);
+    asker.sim.step_clock(fast, 0);
+    asker.sim.run_for(ms(2));
+    asker.sim.kill(fast);
+    asker.assert_time_runs_on();
+}
+
+#[test]
 fn nor_when_the_clock_is_put_right() {
     let (mut asker, fast) = Asker::beside_a_fast_clock();
     asker.sim.step_clock(fast, 0);
@@ -99,10 +115,21 @@ fn so_does_an_object_that_has_been_idle() {
 }
 
 #[test]
-#[should_panic(expected = "the time went back")]
-fn known_bug_so_does_an_id_with_no_data() {
-    let mut asker = Asker { sim: Sim::new(Seed(7)), diarist: diarist_key("new@nyc1"), latest: 0 };
+fn so_does_an_id_with_no_data() {
+    let mut asker = Asker::of_an_unused_id();
     asker.ask(1);
     asker.sim.set_time(-HOUR_MS);
     asker.assert_time_runs_on();
+}
+
+/// It is then the same as an id that nobody has used, which must have the new time.
+#[test]
+fn assumed_an_id_with_no_data_follows_an_accepted_jump_back_once_it_is_forgotten() {
+    let mut asker = Asker::of_an_unused_id();
+    asker.ask(1);
+    asker.sim.run_for(secs(60));
+    asker.sim.set_time(-HOUR_MS);
+    let before = std::mem::take(&mut asker.latest);
+    asker.ask(1);
+    assert!(asker.latest < before);
 }

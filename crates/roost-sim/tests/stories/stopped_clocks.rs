@@ -3,6 +3,8 @@
 
 use roost_sim::{Ask, Call, ms, secs};
 
+use crate::known_bugs::setup::{cluster, register_in};
+use crate::roll_calls::first_answer_after_a_pause;
 use crate::snapshots::{keep_reading, read, warm};
 use crate::{cluster_with_register, holds, put};
 
@@ -54,4 +56,18 @@ fn a_relay_whose_clock_stood_still_passes_on_no_old_proof() {
         keep_reading(&mut sim, &readers, &get, ms(100), secs(2));
         sim.finish();
     }
+}
+
+/// Its packets are lost meanwhile, so until it hears a peer it is just as if no time had passed.
+#[test]
+fn assumed_a_snapshot_is_stale_just_after_a_pause_that_no_clock_shows() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (register, reader) = (register_in(&mut sim, "nyc1"), sim.node("lon3"));
+    warm(&mut sim, &[reader], &register);
+    let read = Ask::new(&register, Call::Get).snapshot();
+    assert_eq!(
+        first_answer_after_a_pause(&mut sim, reader, read),
+        holds(1),
+        "3 s after a write of 2"
+    );
 }

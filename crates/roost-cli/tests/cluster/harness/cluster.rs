@@ -65,6 +65,10 @@ impl Cluster {
         let mut cluster = Self::empty();
         cluster.write_lists();
         let [topology, nodes] = [SITES_FILE, NODES_FILE].map(|file| cluster.dir().join(file));
+        let mut sites: Value = serde_json::from_slice(&std::fs::read(&topology).unwrap()).unwrap();
+        let row = |from| Vec::from_iter((0..5).map(|to| if to == from { 0 } else { 2 }));
+        sites["rtt_ms"] = json!(Vec::from_iter((0..5).map(row)));
+        std::fs::write(&topology, sites.to_string()).unwrap();
         let [topology, nodes] = [&topology, &nodes].map(|path| path.to_str().unwrap());
         cluster.roost(&["init", "--test-bed", "--topology", topology, "--nodes", nodes]).await.ok();
         cluster.relist().await;

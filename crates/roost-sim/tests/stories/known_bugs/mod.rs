@@ -3,7 +3,6 @@
 
 pub mod full_disks;
 mod grown_clusters;
-mod hidden_pauses;
 mod loads;
 mod long_steps;
 mod outages;

@@ -16,6 +16,7 @@ use roost_sdk::{App, Cell, Class, Refusal, State, Turn, class};
 use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
+use crate::known_bugs::setup::id_registered_in;
 use crate::raw::{answer, inspect, keyed_append, read, rows_anywhere, write, write_request};
 use crate::restart_in_turn;
 
@@ -66,13 +67,27 @@ fn a_deleted_object_leaves_nothing_and_its_id_starts_clean_at_a_higher_version()
 
 #[test]
 fn a_refused_or_malformed_first_call_creates_nothing() {
-    let (mut sim, hall) = (Sim::new(Seed(7)), object_key("seatmap", "hall"));
+    let mut sim = Sim::new(Seed(7));
+    let register = object_key("register", &id_registered_in(&sim, "register", "nyc"));
     let gateway = sim.node("nyc1");
-    for args in [json!({"buyer": "ann", "seats": [0]}), json!({"buyer": 7})] {
-        assert!(answer(&mut sim, gateway, write_request(&hall, "buy", args)).result.is_err());
+    for args in [json!({"expect": 1, "value": 2}), json!({})] {
+        assert!(answer(&mut sim, gateway, write_request(&register, "cas", args)).result.is_err());
     }
     sim.run_for(secs(1));
-    assert_eq!(rows_anywhere(&sim, &hall), 0);
+    assert_eq!(rows_anywhere(&sim, &register), 0);
+}
+
+#[test]
+fn one_that_has_read_the_time_stores_that_until_the_id_is_forgotten() {
+    let (mut sim, hall) = (Sim::new(Seed(7)), object_key("seatmap", "hall"));
+    let (gateway, args) = (sim.node("nyc1"), json!({"buyer": "ann", "seats": [0]}));
+    assert!(answer(&mut sim, gateway, write_request(&hall, "buy", args)).result.is_err());
+    sim.run_for(secs(1));
+    assert!(rows_anywhere(&sim, &hall) > 0);
+    sim.eventually(secs(1200), |sim| match rows_anywhere(sim, &hall) {
+        0 => Ok(()),
+        rows => Err(format!("{rows} rows are left")),
+    });
 }
 
 #[test]

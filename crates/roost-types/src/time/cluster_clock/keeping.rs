@@ -7,7 +7,7 @@ use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS};
 use crate::time::clock_report::{Reading, millis, signed};
 
 /// Times that differ by no more are the same. Nodes that chased each other's rounding would creep.
-pub(super) const ROUNDING_MS: i64 = 3;
+const ROUNDING_MS: i64 = 3;
 
 /// How far a node follows its wall clock from where peers last vouched for it.
 const MAX_CREEP_MS: i64 = TOLERANCE_MS / 2;

@@ -6,12 +6,11 @@
 
 use std::time::Duration;
 
-use super::keeping::ROUNDING_MS;
-use super::{ClusterClock, READING_LIFE, timestamp};
+use super::{ClusterClock, READING_LIFE};
 use crate::ids::NodeId;
+use crate::time::Instant;
 use crate::time::clock_quorum::{QUORUM, Range};
 use crate::time::clock_report::{Reading, signed};
-use crate::time::{Instant, Timestamp};
 
 /// So that a large cluster does not open every link at once after a power cut.
 const MOST_CONTACTS: usize = 16;
@@ -111,12 +110,6 @@ impl ClusterClock {
         if reading.time_at(reading.received).is_some() {
             self.requests.remove(&peer);
         }
-    }
-
-    /// The peer's time, if it was lately heard to keep one that is not foreign.
-    pub fn time_reached_by(&self, peer: NodeId) -> Option<Timestamp> {
-        let kept = self.lately_heard(peer)?.time_at(self.machine.instant)?;
-        (!self.has_foreign_time(peer)).then(|| timestamp(kept.earliest + ROUNDING_MS))
     }
 
     pub(super) fn ask_contacts(&mut self) {
