@@ -170,10 +170,9 @@ fn check_shards(cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
 }
 
 /// The shards that count towards the node's health. One that waits for another node to join does
-/// not, or a node that is added and never started would make its neighbours look ill. Nor does one
-/// in which it stands in for a sibling, whose clients have nowhere else to go in the site.
+/// not, or a node that is added and never started would make its neighbours look ill.
 fn counted<'a>(cx: &Context, replicas: Replicas<'a>) -> impl Iterator<Item = &'a Replica> {
-    let counts = |it: &Member| !it.awaits_its_anchor(cx) && !it.stands_in();
+    let counts = |it: &Member| !it.awaits_its_anchor(cx);
     replicas.own.values().filter(move |replica| replica.is_member() && counts(replica.member()))
 }
 

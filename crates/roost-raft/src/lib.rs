@@ -14,7 +14,6 @@
 //! - Entries go first to the fastest two followers, who also tell a nearby gateway what they have
 //!   synced. That *shortcut* saves it a hop.
 //! - A shard picks its own leader and members.
-//! - A *stand-in* is a voter with only the log. Only release 0.2.0 and the one before it start any.
 //!
 //! Each module uses only those above it in this list:
 //!
@@ -26,7 +25,7 @@
 //! | `member` | What holds in every role: confirmation, clean stops and removal |
 //! | `election`, `catch_up` | Votes and timers; copies for members that the log cannot reach |
 //! | `replication` | Followers' progress, the lease, roll calls, and following a leader |
-//! | `membership` | Repair and stand-ins |
+//! | `membership` | Confirming and replacing members |
 //! | `leader` | One term of leading: commits and handovers |
 //! | `replica` | Changes of role |
 //! | `lending` | Leaders that serve, which run on threads of their own |
@@ -59,7 +58,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::membership::OldLeaders;
 use roost_storage::{Damage, Disk, DiskEvent, Patch, Room, Space, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -103,6 +101,8 @@ pub struct Shards {
     unmapped: BTreeMap<ShardId, PersistentState>,
     /// What it holds of void shards, which is kept only so that checkpoints stay whole.
     void: Vec<PersistentState>,
+    /// How many logs without rows it dropped as it started.
+    pub emptied_stand_ins: usize,
     hub: Hub,
     /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
     known_shards: u32,
@@ -134,6 +134,7 @@ impl Shards {
             try_locks_at: now,
             unmapped: restored.states,
             void: Vec::new(),
+            emptied_stand_ins: restored.emptied_stand_ins,
             hub: Hub::new(cx.me, storage, now),
             known_shards: restored.known_shards.unwrap_or(0),
             heartbeat_at: now,
@@ -570,12 +571,6 @@ impl Shards {
     pub fn held_whole(&self) -> impl Iterator<Item = ShardId> {
         let states = self.replicas.values().map(|replica| &replica.member().state);
         states.filter(|it| it.is_whole()).map(|it| it.shard)
-    }
-
-    /// The shards of which this node holds the log, but not all the rows.
-    pub fn log_only(&self) -> impl Iterator<Item = ShardId> {
-        let states = self.replicas.values().map(|replica| &replica.member().state);
-        states.filter(|it| it.holding() == Holding::LogOnly).map(|it| it.shard)
     }
 
     /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.

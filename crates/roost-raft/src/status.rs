@@ -59,9 +59,6 @@ pub struct ShardStatus {
     /// The log holds the entries after this one.
     #[serde(default)]
     pub base: LogIndex,
-    /// Three whole members hold the log through here.
-    #[serde(default)]
-    pub backed: LogIndex,
     pub commit: LogIndex,
     /// The term in which that entry was made.
     #[serde(default)]
@@ -87,9 +84,6 @@ pub struct ShardStatus {
     /// The members that answer but hold no current copy. Only a leader knows.
     #[serde(default)]
     pub lagging: Vec<NodeId>,
-    /// Those of them that hold the log, and so may help to commit, but lack the rows.
-    #[serde(default)]
-    pub stand_ins: Vec<NodeId>,
     /// What is wrong and what to do about it, if anything is.
     pub advice: Option<String>,
 }
@@ -153,7 +147,6 @@ impl ShardStatus {
             holding: state.holding(),
             was_emptied: member.trust(cx) == Trust::Blank,
             base: state.log().base_index(),
-            backed: state.backed(),
             commit: state.commit(),
             commit_term: state.committed_base().position.term,
             last: state.log().last_index(),
@@ -167,7 +160,6 @@ impl ShardStatus {
                 _ => followers(&|it| it.is_silent(now)),
             },
             lagging: followers(&|it| !it.is_silent(now) && !it.is_up_to_date(now, state.log())),
-            stand_ins: followers(&|it| !it.is_silent(now) && it.is_log_only()),
             advice: None,
         };
         let advice = status.advise(cx, replica);
@@ -219,9 +211,6 @@ impl ShardStatus {
         }
         let absent = names(missing);
         Some(match role {
-            ShardRole::Follower if replica.member().stands_in() => {
-                "stands in for a silent sibling, with the log but not all the rows".into()
-            }
             ShardRole::Follower if self.catching_up => "catching up with the leader".into(),
             ShardRole::Follower => return None,
             ShardRole::Leader if !self.is_quorum(&self.copies()) => format!(
@@ -233,10 +222,6 @@ impl ShardStatus {
             }
             ShardRole::Leader if !self.serving => "has a leader, but does not commit".into(),
             ShardRole::Leader if missing.is_empty() && lagging.is_empty() => return None,
-            ShardRole::Leader if !missing.is_empty() && !self.stand_ins.is_empty() => format!(
-                "serves without {absent}, while {} stands in with the log but not all the rows",
-                names(&self.stand_ins)
-            ),
             ShardRole::Leader if missing.is_empty() => {
                 format!("serves while it brings {} up to date", names(lagging))
             }

@@ -57,17 +57,8 @@ impl Invariants {
         self.behind.insert(id);
     }
 
-    pub fn is_behind(&self, id: NodeId) -> bool {
-        self.behind.contains(&id)
-    }
-
     pub fn bad_disks_left(&self) -> usize {
         MAX_BAD_DISKS.saturating_sub(self.behind.len())
-    }
-
-    /// The last entry that a leaseholder has been seen to have committed.
-    pub fn known_commit(&self, shard: ShardId) -> Option<LogIndex> {
-        self.leaders.get(&shard)?.1
     }
 
     pub fn doubts(&self, id: NodeId) -> bool {
@@ -107,7 +98,6 @@ impl Sim {
         }
         self.validate_watches();
         self.assert_logs_agree();
-        self.assert_stand_ins_are_backed();
         if self.invariants.may_have_two_owners {
             return;
         }

@@ -30,7 +30,6 @@ mod departures;
 mod deploys;
 pub mod diarist;
 mod dice;
-mod durability;
 mod event_queue;
 mod faults;
 mod finish;

@@ -9,7 +9,7 @@ use roost_core::owner::RESERVATION_LIFETIME;
 use crate::departures::{ROOMY_WORLDS, departures};
 use crate::dice::{Dice, ms, secs, us};
 use crate::shard_threads::SHARD_THREADS;
-use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
+use crate::thin_quorums::{SMALL_METROS, clean_stops, slow_repairs};
 use crate::transfers::transfers;
 use crate::{CpuCosts, Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
@@ -56,7 +56,7 @@ pub fn run_seed(seed: Seed) -> Tally {
     } else if dice.chance(0.06) {
         (browse, dice.pick(&FAR_WORLDS))
     } else if dice.chance(0.05) {
-        (|sim, traffic| storm_after(stand_ins, sim, traffic), dice.pick(&SMALL_METROS))
+        (|sim, traffic| storm_after(slow_repairs, sim, traffic), dice.pick(&SMALL_METROS))
     } else if dice.chance(0.05) {
         (|sim, traffic| storm_after(clean_stops, sim, traffic), world)
     } else if dice.chance(0.08) {

@@ -1,11 +1,11 @@
-//! Random stories in which shards live on few members: with stand-ins, and through clean stops.
+//! Random stories in which shards live on few members: during slow repairs, and through clean stops.
 
 use std::time::Duration;
 
 use roost_core::copier::Limits;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::shard::OldLeaders;
+use roost_core::shard::Holding;
 use roost_core::storage::MemoryDisk;
 
 use crate::dice::{ms, secs};
@@ -26,15 +26,19 @@ impl Sim {
         ids.iter().for_each(|&id| self.kill(id));
     }
 
+    fn is_being_filled(&self, id: NodeId) -> bool {
+        self.core(id).is_some() && self.statuses(id).iter().any(|it| it.holding == Holding::Partial)
+    }
+
     fn begin_stop(&mut self, id: NodeId) {
         self.deliver(id, Input::Stop.into());
         self.fault(id, "clean stops");
     }
 }
 
-/// A site and a neighbour's machine fail. More faults then strike the stand-ins and the few whole
-/// members, while copies are slow. At some point the leaders are upgraded, and start no more stand-ins.
-pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
+/// A site and a neighbour's machine fail. More faults then strike the few whole members and those
+/// that are being filled, while copies are slow.
+pub fn slow_repairs(sim: &mut Sim, traffic: &mut Traffic) {
     sim.wait_until_healthy();
     traffic.mix.bulky = 0.0;
     traffic.run_for(sim, ms(500));
@@ -43,7 +47,6 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
     let limits = Limits { bytes_per_second, ..Limits::default().scaled_down(512) };
     let mut nemesis = Nemesis::random(sim);
 
-    let mut old_leaders = Some(OldLeaders::imitate());
     let sites = [0, 1].map(|_| sim.dice.usize(..3)).map(|site| sim.map.sites[site].nodes.clone());
     let machine = sim.dice.pick(&sites[1]);
     sites[0].iter().chain([&machine]).for_each(|&id| sim.crash(id));
@@ -51,10 +54,9 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
         sim.set_copy_limits(limits);
         let calm = sim.dice.pick(&[ms(50), ms(700), secs(2), secs(3), secs(11)]);
         traffic.run_for(sim, calm);
-        old_leaders.take_if(|_| sim.dice.chance(0.2));
         let anyone = sim.any_node();
-        let stand_ins: Vec<_> = sim.nodes().filter(|&id| sim.stands_in(id)).collect();
-        let victim = sim.dice.choice(stand_ins).filter(|_| sim.dice.chance(0.3)).unwrap_or(anyone);
+        let filling: Vec<_> = sim.nodes().filter(|&id| sim.is_being_filled(id)).collect();
+        let victim = sim.dice.choice(filling).filter(|_| sim.dice.chance(0.3)).unwrap_or(anyone);
         match sim.dice.u8(..10) {
             0 if sim.may_spoil_disk(victim) => sim.destroy(victim),
             1 if sim.may_spoil_disk(victim) => {

@@ -85,19 +85,6 @@ pub enum Bug {
     UncommittedRead,
     /// A leader proves its committed rows fresh, though a gateway may know of later ones.
     UndatedProof,
-    /// A stand-in's copy of an entry passes for a whole member's, so the log before it is dropped.
-    UnbackedLog,
-    /// A stand-in helps to commit though fewer than three whole members answer.
-    StandInWithoutCopies,
-    /// A stand-in takes a voter's place with no joint membership.
-    StandInWithoutJoint,
-    /// A member is let go before three whole ones of the new five have all that it has.
-    EarlyEndOfJoint,
-    /// A voter whose old disk has only the log is confirmed before it is whole again.
-    ConfirmedWithoutRows,
-    LeaderWithoutRows,
-    /// A stand-in does not give its log to a candidate that lacks it.
-    WithheldTail,
     /// An attester of a clean stop vouches for every incarnation that shows its receipt.
     VouchTwice,
     /// An attester vouches though its log shows that another incarnation came first.

@@ -55,6 +55,9 @@ pub async fn run(args: Args) -> Result<()> {
     let (node, identity) = token.unseal(&sealed)?;
     ensure!(config.map.has_node(node), "the cluster does not know the node");
     write_folder(&args.dir, &config, node, &identity)?;
+    // Only the token could ask for the configuration. It is spent, so the folder must stay.
+    remote::require_recent(&config)
+        .context("the folder is ready, but this release cannot start it")?;
     let name = &config.map.node(node).name;
     println!("This is {name}. Start it with: roost node --dir {}", args.dir.display());
     Ok(())

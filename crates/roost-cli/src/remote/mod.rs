@@ -12,6 +12,7 @@ use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_config::{ClusterConfig, ConfigChange, ConfigVersion, Mode};
+use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::{Proposal, addressed_to};
 use roost_node::control::NodeReport;
@@ -27,6 +28,16 @@ use crate::operator::Operator;
 
 pub const CALLS_AT_ONCE: usize = 128;
 const AGREED_CHARTER: &str = "/v1/admin/charter/agreed";
+
+/// An older cluster may have nodes that would misread what this release sends.
+pub fn require_recent(config: &ClusterConfig) -> Result<()> {
+    ensure!(
+        config.map.wire_version >= OLDEST_WIRE_VERSION,
+        "this cluster has not finished its upgrade to Roost 0.4.0. Use that release until you have run \
+         its `roost finish-upgrade`"
+    );
+    Ok(())
+}
 
 pub struct Remote {
     /// Its URL is that of a node that has answered.
@@ -53,6 +64,7 @@ impl Remote {
     /// For the commands that a deployer may run too.
     pub async fn connect_for_app(target: Target) -> Result<Self> {
         let (target, config) = contact::first_answer(target, "/v1/admin/charter").await?;
+        require_recent(&config).context("nothing was changed")?;
         Ok(Self::new(target, config))
     }
 

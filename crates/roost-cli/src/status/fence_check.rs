@@ -233,7 +233,7 @@ impl<'a> FenceCheck<'a> {
     fn reaches_landmark(&self, status: &ShardStatus) -> bool {
         let known = [self.map.landmarks(), &self.landmarks].map(|it| it.get(&status.shard));
         let (term, index) = known.into_iter().flatten().max().copied().unwrap_or_default();
-        matches!(status.holding, Holding::Whole | Holding::LogOnly)
+        status.holding == Holding::Whole
             && (status.last_term.unwrap_or(term), status.last) >= (term, index)
     }
 }
@@ -243,7 +243,7 @@ fn leads(status: &ShardStatus) -> bool {
 }
 
 /// Each five that a recovery might need: those of the latest commit, and any that follow it in some
-/// log. A learner is none of them, so a stand-in and the member that made way for it count once.
+/// log. A learner is none of them.
 fn sides<'a>(views: &Views<'a>) -> BTreeSet<&'a [NodeId]> {
     let commit = views.values().map(|it| it.commit).max().unwrap_or_default();
     let of_view = |it: &&'a ShardStatus| -> &'a [Vec<NodeId>] {

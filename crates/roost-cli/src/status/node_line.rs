@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use roost_client::Error;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::NodeId;
-use roost_core::shard::{Holding, ShardRole, ShardStatus};
+use roost_core::shard::ShardRole;
 use roost_disk::Usage;
 use roost_node::control::NodeReport;
 use serde::Serialize;
@@ -119,8 +119,7 @@ fn advice_on_backlog(waiting: usize) -> String {
 }
 
 fn waits_for_others(report: &NodeReport) -> bool {
-    let stands_in = |shard: &ShardStatus| shard.confirmed && shard.holding == Holding::LogOnly;
-    let mut shards = report.status.shards.iter().filter(|it| !it.awaits_anchor && !stands_in(it));
+    let mut shards = report.status.shards.iter().filter(|it| !it.awaits_anchor);
     shards.clone().all(|shard| !shard.catching_up) && shards.any(|shard| !shard.serving)
 }
 

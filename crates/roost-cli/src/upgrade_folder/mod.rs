@@ -14,6 +14,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use roost_config::{CONFIG_FILE, ClusterConfig, DEFAULT_AUDIENCE, SETTINGS_FILE, Settings, files};
 use roost_core::codec::OLDEST_WIRE_VERSION;
+use roost_core::ids::NodeId;
+use roost_disk::Claim;
 use roost_node::exec::releases::tenants_with_old_sdk;
 use roost_sdk::App;
 use roost_sdk::old_sdk::OldSdk;
@@ -125,20 +127,37 @@ impl StoppedNode {
                 ));
             }
         }
-        let Settings { name, data_dir, .. } = &self.settings;
+        let name = &self.settings.name;
         let me = self.config.map.node_named(name).context("node.toml names an unknown node")?;
-        match members::unretired_members(&self.config, me, data_dir, app) {
-            Ok(paths) => lines.extend(paths.iter().map(|path| {
+        match self.consequences_for_data(me, app) {
+            Ok(more) => lines.extend(more),
+            // Such a node must still be upgraded, so that its peers can fill it again.
+            Err(why) => lines.push(format!("The data of {name} was not checked: {why:#}.")),
+        }
+        Ok(lines)
+    }
+
+    fn consequences_for_data(&self, me: NodeId, app: &Arc<App>) -> Result<Vec<String>> {
+        let Self { settings: Settings { name, data_dir, .. }, config, .. } = self;
+        roost_disk::inspect(data_dir, &Claim::of(config, me), |disk| {
+            let node = crate::replay::replay(config, me, disk, app.clone())?;
+            let paths = members::unretired_members(config, &node, app);
+            let mut lines = Vec::from_iter(paths.iter().map(|path| {
                 format!(
                     "Rows or work hold a member that this build lacks, and will wait. If it is gone \
                      for good, run `roost retire '{}'` after the start.",
                     output::printable(path)
                 )
-            })),
-            // Such a node must still be upgraded, so that its peers can fill it again.
-            Err(why) => lines.push(format!("The data of {name} was not checked: {why:#}.")),
-        }
-        Ok(lines)
+            }));
+            if node.shards().emptied_stand_ins > 0 {
+                lines.push(format!(
+                    "{name} stands in for a sibling, with a shard's log but not its rows. It will \
+                     drop that log, which counts as a lost disk until the shard has five copies again. \
+                     To avoid that, first run the old release until `roost status` is healthy."
+                ));
+            }
+            Ok(lines)
+        })?
     }
 
     /// The configuration comes last, since it is what shows that the folder is done.

@@ -20,9 +20,6 @@ pub fn take_piece(
     piece: Piece,
 ) -> PieceOutcome {
     let last = piece.last();
-    if state.holding() == Holding::LogOnly && state.log().contains(piece.prev) {
-        state.commit_through(storage, piece.prev.index);
-    }
     match state.cursor() {
         None if state.is_whole() && state.log().contains(last) => {}
         Some(cursor) if cursor.has(&piece) => return PieceOutcome::Repeated,
@@ -42,7 +39,7 @@ pub fn start_copy(
     base: LogBase,
 ) -> Option<LogIndex> {
     must_start_from(state, &base).then(|| {
-        // The base is backed and this member lacks it, so three whole ones hold all that it drops.
+        // The base is committed and this member lacks it, so three others hold all that it drops.
         state.record(storage, StateChange::Reset { base, holding: Holding::Partial });
         state.commit()
     })
@@ -57,14 +54,7 @@ fn must_start_from(state: &PersistentState, base: &LogBase) -> bool {
 }
 
 fn take(state: &mut PersistentState, storage: &mut Storage, piece: Piece) {
-    let last = piece.last().index;
     let Piece { prev, mut entries, rows, to, .. } = piece;
-    if state.takes_entries() {
-        // Its log may be ahead of the piece, or differ from it.
-        state.merge(storage, prev.index, std::mem::take(&mut entries));
-        state.record(storage, StateChange::Commit(last));
-    } else {
-        entries.drain(..(state.commit().0 - prev.index.0) as usize);
-    }
+    entries.drain(..(state.commit().0 - prev.index.0) as usize);
     state.record(storage, StateChange::Piece { entries, rows, next: to });
 }

@@ -78,7 +78,7 @@ impl CopySender {
         let most_bytes = (cx.scheduler.limits.backlog_bytes / KEPT_LOG_SHARE) as u64;
         let kept = state.kept_for_backup(storage, most_bytes);
         let early = kept.filter(|_| self.refused_starts < EARLY_STARTS);
-        let base = early.map_or(state.backed(), |kept| kept.min(state.backed()));
+        let base = early.map_or(state.commit(), |kept| kept.min(state.commit()));
         let source = self.source.insert(PieceReader::new(state, storage, has, base));
         self.applied = source.read_through();
         self.copier.clear();

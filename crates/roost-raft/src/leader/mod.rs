@@ -27,7 +27,7 @@ use crate::election::Mandate;
 use crate::host::{Host, ReplicaOutput, ShardEvent};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
-use crate::membership::{Confinement, Repair, StandIns, direct_stand_ins};
+use crate::membership::{Confinement, Repair};
 use crate::replication::{
     AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, ReadShortcuts,
     RollCalls, Shortcuts, WriteThrottle,
@@ -194,13 +194,6 @@ impl Leadership {
             self.needs_review |= has_members;
             self.needs_broadcast |= has_members;
         }
-        if member.state.backed() < member.state.commit() {
-            let stand_ins = StandIns { cx, state: &member.state, followers: &self.followers };
-            let backed =
-                stand_ins.backed_index(member.is_confirmed(), self.recovery.as_ref(), self.first);
-            member.state.advance_backed(backed);
-            self.needs_review |= member.state.log().membership().is_joint();
-        }
         self.renew_lease(cx, host, member);
     }
 
@@ -365,11 +358,9 @@ impl Leadership {
         let Self { followers, confinement, .. } = self;
         let repair = Repair::review(cx, host, &member.state, followers, confinement);
         let next = self.recovery.is_none().then(|| repair.next_membership(host, may_replace));
-        let findings = repair.findings;
         if let Some(membership) = next.flatten() {
             self.append_members(cx, host, member, membership);
         }
-        direct_stand_ins(cx, &member.state, &mut self.followers, &findings);
     }
 
     fn replicate(
@@ -403,7 +394,6 @@ impl Leadership {
             racers,
             heartbeats,
             roll_call,
-            stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
             floor,
             needed,
             serves: self.can_commit(cx.now.instant, state),

@@ -45,6 +45,7 @@ pub struct Restored {
     pub known_shards: Option<u32>,
     pub states: BTreeMap<ShardId, PersistentState>,
     pub time: Option<TimeNote>,
+    pub emptied_stand_ins: usize,
 }
 
 pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage> {
@@ -68,6 +69,9 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
             Logged::BareTime(time) => restored.time = Some(time.into()),
             Logged::Time(time) => restored.time = Some(time),
         }
+    }
+    for state in restored.states.values_mut() {
+        restored.emptied_stand_ins += usize::from(state.empty_if_stand_in(storage));
     }
     Ok(restored)
 }

@@ -56,13 +56,13 @@ pub enum StateChange {
         rows: WriteSet,
         next: Option<RowKey>,
     },
-    /// A member with part of a copy becomes a stand-in.
+    /// A member with part of a copy becomes a stand-in. Only releases before 0.3.0 wrote this.
     TakeLog,
     /// Follows all that an incarnation logged, if it stopped cleanly.
     Stopped(StopReceipts),
     /// Sets or clears [`PersistentState::was_emptied`]. Only since disk format 4.
     Emptied(bool),
-    /// The log through this backed entry has been forgotten, so replay need not hold it either. Only
+    /// The log through this committed entry has been forgotten, so replay need not hold it either. Only
     /// since disk format 5.
     Trimmed(LogIndex),
     /// Entries that lead up to an empty log, and are not applied. Only since disk format 6.
@@ -132,8 +132,6 @@ pub struct PersistentState {
     log: Log,
     /// Also the last entry applied. Between the log's base and its end.
     commit: LogIndex,
-    /// Between the log's base and `commit`.
-    backed: LogIndex,
     /// The log is synced through here.
     durable: LogIndex,
     /// What `durable` becomes as each record is synced. Both parts rise.
@@ -156,7 +154,6 @@ impl PersistentState {
             cursor: None,
             log: Log::default(),
             commit: LogIndex::default(),
-            backed: LogIndex::default(),
             durable: LogIndex::default(),
             syncing: VecDeque::new(),
             unlogged_trim: (0, false),
@@ -171,20 +168,19 @@ impl PersistentState {
         entries.into_iter().for_each(|entry| log.push(entry));
         let was_emptied = matches!(holding, SavedHolding::Emptied(_));
         let (holding, cursor) = holding.restore();
-        let (backed, durable) = (log.base_index(), log.last_index());
-        let blank = Self::blank(shard);
-        Self { term, holding, was_emptied, cursor, commit, backed, durable, log, ..blank }
+        let (durable, blank) = (log.last_index(), Self::blank(shard));
+        Self { term, holding, was_emptied, cursor, commit, durable, log, ..blank }
     }
 
     pub fn save(&self, storage: &Storage) -> SavedState {
-        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
+        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit);
         let kept = self.kept_for_backup(storage, SAVED_FOR_BACKUP_BYTES);
         let from = kept.map_or(from, |kept| kept.min(from));
         let holding = match (self.holding, self.cursor.clone()) {
             (Holding::Blank, _) => SavedHolding::Blank,
             (Holding::Partial, None) => SavedHolding::Partial,
             (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
-            (Holding::LogOnly, it) => SavedHolding::LogOnly(it.expect("it lacks rows")),
+            (Holding::LogOnly, _) => unreachable!("a stand-in is emptied once it is replayed"),
             (Holding::Whole, _) => SavedHolding::Whole,
             (Holding::Tombstone, _) => SavedHolding::Tombstone,
         };
@@ -224,27 +220,8 @@ impl PersistentState {
         self.holding == Holding::Whole
     }
 
-    /// Whether it takes a leader's entries before they are committed.
-    pub fn takes_entries(&self) -> bool {
-        matches!(self.holding, Holding::Whole | Holding::LogOnly)
-    }
-
     pub fn receipts(&self) -> &StopReceipts {
         &self.receipts
-    }
-
-    /// A committed entry that three whole members have synced. It is the commit, unless a stand-in
-    /// has helped with that. No member drops the log after it, and no copy starts later.
-    pub fn backed(&self) -> LogIndex {
-        self.backed
-    }
-
-    pub fn advance_backed(&mut self, index: LogIndex) {
-        self.backed = self.backed.max(index.min(self.commit));
-    }
-
-    pub fn backed_base(&self) -> LogBase {
-        self.log.base_at(self.backed)
     }
 
     pub fn log(&self) -> &Log {
@@ -309,10 +286,7 @@ impl PersistentState {
         record: StateChange,
         wanted: Instant,
     ) -> RecordSeq {
-        let extends_log = matches!(
-            record,
-            StateChange::Entries { .. } | StateChange::Piece { .. } | StateChange::TakeLog
-        );
+        let extends_log = matches!(record, StateChange::Entries { .. } | StateChange::Piece { .. });
         if extends_log && let (_, true) = self.unlogged_trim {
             self.unlogged_trim = (0, false);
             let trimmed = StateChange::Trimmed(self.log.base_index());
@@ -320,7 +294,7 @@ impl PersistentState {
         }
         let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
         self.apply(storage, record);
-        if extends_log && self.takes_entries() {
+        if extends_log && self.is_whole() {
             self.syncing.push_back((seq, self.log.last_index()));
         }
         seq
@@ -329,6 +303,19 @@ impl PersistentState {
     pub fn replay(&mut self, storage: &mut Storage, record: StateChange) {
         self.apply(storage, record);
         self.durable = self.log.last_index();
+    }
+
+    /// Releases before 0.3.0 let a *stand-in* vote with the log but not the rows. Such a member starts
+    /// as one whose disk was lost, so that nothing relies on what it acknowledged. Returns whether this
+    /// was one.
+    pub fn empty_if_stand_in(&mut self, storage: &mut Storage) -> bool {
+        let is_stand_in = self.holding == Holding::LogOnly;
+        if is_stand_in {
+            tracing::warn!(shard = %self.shard, "dropping a log that came without its rows");
+            let base = LogBase { position: LogPosition::default(), ..self.committed_base() };
+            self.record(storage, StateChange::Reset { base, holding: Holding::Blank });
+        }
+        is_stand_in
     }
 
     pub fn on_synced(&mut self, synced: RecordSeq) {
@@ -365,12 +352,12 @@ impl PersistentState {
     }
 
     /// Forgets applied entries through `floor`, and those beyond a `share` of the backlog. Entries
-    /// after `needed` stay until they are a whole backlog old, and those that are not backed stay.
+    /// after `needed` stay until they are a whole backlog old.
     pub fn trim(&mut self, cx: &Context, floor: LogIndex, needed: Option<LogIndex>, share: usize) {
         let backlog = cx.scheduler.limits.backlog_bytes;
         let within = |bytes| self.log.index_within(bytes as u64, self.commit);
         let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
-        let through = floor.max(within(backlog / share)).min(spared).min(self.backed);
+        let through = floor.max(within(backlog / share)).min(spared).min(self.commit);
         let bytes = self.unlogged_trim.0 + self.log.bytes_between(self.log.base_index(), through);
         let is_due = bytes > (backlog / UNLOGGED_TRIM_SHARE) as u64;
         self.unlogged_trim = (bytes, is_due);
@@ -380,15 +367,15 @@ impl PersistentState {
     pub fn validate(&self) {
         self.log.validate();
         let (base, last) = (self.log.base_index(), self.log.last_index());
-        assert!([base, self.backed, self.commit, last].is_sorted(), "shard {}", self.shard);
+        assert!([base, self.commit, last].is_sorted(), "shard {}", self.shard);
         assert!(self.log.last().term <= self.term, "its log is ahead of its term");
         let syncing = self.syncing.iter().map(|&(_, index)| index);
         assert!([self.durable].into_iter().chain(syncing).chain([last]).is_sorted());
         match (self.holding, &self.cursor) {
-            (Holding::Partial | Holding::LogOnly, Some(it)) => {
+            (Holding::Partial, Some(it)) => {
                 assert_eq!(it.applied.index, self.commit)
             }
-            (Holding::LogOnly, None) | (_, Some(_)) => {
+            (Holding::LogOnly, _) | (_, Some(_)) => {
                 panic!("{:?} has the wrong cursor", self.holding)
             }
             (_, None) => {}
@@ -411,7 +398,6 @@ impl PersistentState {
                 let (term, commit, log) = (self.term, base.position.index, Log::after(base));
                 let (was_emptied, blank) = (self.was_emptied, Self::blank(self.shard));
                 *self = Self { term, holding, was_emptied, cursor, commit, log, ..blank };
-                self.backed = commit;
             }
             StateChange::Chunk { rows, is_last } => {
                 self.cursor = None;
@@ -440,7 +426,6 @@ impl PersistentState {
             }
             StateChange::Trimmed(index) => {
                 self.apply_through(storage, index);
-                self.advance_backed(index);
                 // As much stays as a checkpoint would keep.
                 self.log.trim(self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(index));
             }

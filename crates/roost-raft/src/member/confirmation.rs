@@ -38,10 +38,8 @@ impl Confirmation {
     pub fn is_proved_by_log(&mut self, cx: &Context, state: &PersistentState) -> bool {
         let Self::Pending { named_by, .. } = self else { return false };
         let membership = state.log().membership_at(state.commit());
-        // A stand-in may rely on the rows that a voter had, so a voter must have them again.
-        let needs_rows = membership.is_voter(cx.me) && !Bug::ConfirmedWithoutRows.is_planted();
-        let has_enough = if needs_rows { state.is_whole() } else { state.takes_entries() };
-        let is_named = has_enough && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
+        let is_named =
+            state.is_whole() && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
         let is_proved = is_named && !state.is_left_behind();
         *named_by = is_proved.then(|| named_by.unwrap_or(state.commit()));
         named_by.is_some_and(|index| index <= state.durable())

@@ -26,13 +26,12 @@ impl Member {
             return true;
         }
         let may_take = match append {
-            AppendKind::Heartbeat | AppendKind::Commit => true,
+            AppendKind::Heartbeat | AppendKind::Commit | AppendKind::StandIn(_) => true,
             _ if !self.hand_over_tail(cx, host) => false,
             AppendKind::Entries { prev, entries } => self.agrees_with(*prev, entries),
             AppendKind::Copy(_, piece) => {
                 self.agrees_with(piece.prev, &piece.entries) && self.may_drop_data(cx)
             }
-            AppendKind::StandIn(_) => self.may_drop_data(cx),
         };
         may_take && !self.has_forked
     }

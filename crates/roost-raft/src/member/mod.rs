@@ -6,7 +6,6 @@ mod continuity;
 mod emptied;
 mod left_behind;
 mod removal;
-mod tail;
 mod vouching;
 
 use std::time::Duration;
@@ -15,7 +14,7 @@ use roost_storage::RecordSeq;
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, Term};
-use roost_types::wire::raft::{Holding, LogPosition, RaftMessage, Rpc, Trust};
+use roost_types::wire::raft::{LogPosition, RaftMessage, Rpc, Trust};
 
 use self::confirmation::Confirmation;
 use self::continuity::LastService;
@@ -55,11 +54,6 @@ impl Member {
         matches!(self.confirmation, Confirmation::Confirmed)
     }
 
-    /// Whether it counts as a member, but lacks rows.
-    pub fn stands_in(&self) -> bool {
-        self.is_confirmed() && self.state.holding() == Holding::LogOnly
-    }
-
     pub fn is_readable(&self) -> bool {
         self.is_confirmed() && self.state.is_whole()
     }
@@ -87,8 +81,7 @@ impl Member {
     }
 
     pub fn can_stand(&self, cx: &Context) -> bool {
-        let has_rows = self.state.is_whole() || Bug::LeaderWithoutRows.is_planted();
-        has_rows && self.state.sides().any(|side| side.contains(&cx.me))
+        self.state.is_whole() && self.state.sides().any(|side| side.contains(&cx.me))
     }
 
     pub fn succession(&self, cx: &Context) -> Vec<NodeId> {

@@ -2,8 +2,8 @@
 //!
 //! One rule covers a dead member, a node that returns and a changed map. The shard should have a
 //! working node in each of the five sites nearest its anchor, of which a wide shard takes only two
-//! in a metro. It moves towards that one member at a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
-//! the same way, and goes first, but only once while failed voters are being replaced.
+//! in a metro. It moves towards that one member at a time: a learner, then a joint membership, then
+//! the new one.
 //!
 //! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
 //! learner that it has, and passes over nodes that keep failing or have little room. It moves to the nearest afterwards.
@@ -11,12 +11,10 @@
 //! A node whose time is far from the leader's counts as down, even if that leaves no spare.
 
 use roost_types::Context;
-use roost_types::bugs::Bug;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{LogIndex, NodeId, SiteId};
 use roost_types::wire::raft::Membership;
 
-use super::stand_in::{SilentMembers, StandIns, Substitution};
 use crate::host::{Host, Observation, Reachability};
 use crate::log::PersistentState;
 use crate::replication::{FollowerProgress, Followers};
@@ -70,7 +68,8 @@ pub struct Repair<'a> {
     state: &'a PersistentState,
     followers: &'a Followers,
     confinement: &'a Confinement,
-    pub findings: SilentMembers,
+    /// The members that have been silent for long enough to be replaced, or are out of room.
+    overdue: Vec<NodeId>,
 }
 
 impl<'a> Repair<'a> {
@@ -91,10 +90,7 @@ impl<'a> Repair<'a> {
         });
         let spared = followers.iter().filter(|it| it.is_spared);
         let overdue = overdue.chain(spared).map(|it| it.node).collect();
-        let stand_ins = StandIns { cx, state, followers };
-        let wanted = stand_ins.wanted(host, |site| confinement.allows(site));
-        let findings = SilentMembers { overdue, wanted };
-        Self { cx, state, followers, confinement, findings }
+        Self { cx, state, followers, confinement, overdue }
     }
 
     /// What the leader should append now, if anything.
@@ -125,36 +121,14 @@ impl<'a> Repair<'a> {
         let Self { cx, state, followers, .. } = *self;
         let (log, current) = (state.log(), state.log().membership());
         if current.is_joint() {
-            // The outgoing voter drops its rows, which a stand-in's log may need until then.
-            let is_backed = state.backed() >= log.membership_index();
-            return (is_backed || Bug::EarlyEndOfJoint.is_planted())
-                .then(|| current.leaving_joint());
+            return Some(current.leaving_joint());
         }
         if !self.could_commit(host, current) {
             return None;
         }
-        let stand_ins = StandIns { cx, state, followers };
-        if let Some(wanted) = self.findings.wanted {
-            return stand_ins.next_step(wanted);
-        }
         let is_up_to_date =
             |node| followers.get(node).is_some_and(|it| it.is_up_to_date(cx.now.instant, log));
-        let substitution = stand_ins.current();
-        let plan = match (substitution, self.plan(host, substitution.map(|it| it.missed))) {
-            (Some(Substitution { stand_in, missed }), _) if stand_ins.has_returned(missed) => {
-                RepairPlan::Swap { incoming: missed, outgoing: stand_in }
-            }
-            (Some(Substitution { stand_in, missed }), plan @ RepairPlan::Swap { .. })
-                if self.has_failed(stand_in) && self.has_failed(missed) =>
-            {
-                plan
-            }
-            // Any other plan takes the learner's place, and so the only rows in that site. It waits
-            // until the member is back or its stand-in is whole.
-            (Some(_), _) => RepairPlan::Wait,
-            (None, plan) => plan,
-        };
-        match plan {
+        match self.plan(host) {
             RepairPlan::Wait => None,
             RepairPlan::Keep => current.learner.map(|_| current.with_learner(None)),
             RepairPlan::Swap { incoming, .. } if current.learner != Some(incoming) => {
@@ -184,27 +158,24 @@ impl<'a> Repair<'a> {
     }
 
     fn has_failed(&self, voter: NodeId) -> bool {
-        !roster::is_active(&self.cx.map, voter) || self.findings.overdue.contains(&voter)
+        !roster::is_active(&self.cx.map, voter) || self.overdue.contains(&voter)
     }
 
-    /// The member that made way for a stand-in is `missed`. It returns by another rule, and must not
-    /// keep other repairs undecided meanwhile.
-    fn plan(&self, host: &mut Host<'_>, missed: Option<NodeId>) -> RepairPlan {
+    fn plan(&self, host: &mut Host<'_>) -> RepairPlan {
         let (now, current) = (self.cx.now.instant, self.state.log().membership());
         if current.voters.iter().any(|&voter| roster::site(&self.cx.map, voter).is_none()) {
             return RepairPlan::Wait; // Our map is older than the log.
         }
         if !current.voters.iter().any(|&voter| self.has_failed(voter)) {
-            return self.towards_nearest(host, missed, Choice::Roomy);
+            return self.towards_nearest(host, Choice::Roomy);
         }
-        let nearest = match self.towards_nearest(host, missed, Choice::NotFull) {
+        let nearest = match self.towards_nearest(host, Choice::NotFull) {
             plan @ RepairPlan::Swap { outgoing, .. } if self.has_failed(outgoing) => plan,
             RepairPlan::Wait => RepairPlan::Wait,
-            _ => self.towards_nearest(host, missed, Choice::Any),
+            _ => self.towards_nearest(host, Choice::Any),
         };
 
-        let is_spare =
-            |&node: &NodeId| Some(node) != missed && !self.cx.clock.has_foreign_time(node);
+        let is_spare = |&node: &NodeId| !self.cx.clock.has_foreign_time(node);
         let learner = current.learner.filter(is_spare);
         let under_way = learner.and_then(|node| Some((node, self.failed_voter_for(node)?)));
         if let Some((incoming, outgoing)) = under_way
@@ -216,8 +187,8 @@ impl<'a> Repair<'a> {
                 Reachability::Down => {}
             }
         }
-        let may_return = under_way.is_some_and(|(it, _)| !self.findings.overdue.contains(&it));
-        match (self.towards_nearest(host, missed, Choice::Reliable), nearest) {
+        let may_return = under_way.is_some_and(|(it, _)| !self.overdue.contains(&it));
+        match (self.towards_nearest(host, Choice::Reliable), nearest) {
             (plan @ RepairPlan::Swap { outgoing, .. }, _) if self.has_failed(outgoing) => plan,
             (RepairPlan::Wait, _) => RepairPlan::Wait,
             (_, plan @ RepairPlan::Swap { outgoing, .. }) if self.has_failed(outgoing) => plan,
@@ -252,12 +223,7 @@ impl<'a> Repair<'a> {
     }
 
     /// The plan that leads to the five nearest sites.
-    fn towards_nearest(
-        &self,
-        host: &mut Host<'_>,
-        missed: Option<NodeId>,
-        choice: Choice,
-    ) -> RepairPlan {
+    fn towards_nearest(&self, host: &mut Host<'_>, choice: Choice) -> RepairPlan {
         let (map, now) = (&*self.cx.map, self.cx.now.instant);
         let voters = &self.state.log().membership().voters;
         let has_failed = |voter| self.has_failed(voter);
@@ -267,7 +233,6 @@ impl<'a> Repair<'a> {
                 // An import may confine a shard that has voters outside, to have them replaced.
                 if has_failed(node) || !is_allowed { Reachability::Down } else { Reachability::Up }
             } else if node == self.cx.me
-                || missed == Some(node)
                 || !is_allowed
                 || !roster::is_active(map, node)
                 || (choice == Choice::NotFull && host.peers.is_out_of_room(now, node))

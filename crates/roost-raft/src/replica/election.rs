@@ -6,9 +6,7 @@ use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{NodeId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{
-    Holding, LogTail, RequestVote, Rpc, SenderInfo, Trust, VoteReply, VoteRound,
-};
+use roost_types::wire::raft::{Holding, RequestVote, Rpc, SenderInfo, Trust, VoteReply, VoteRound};
 
 use super::{Replica, Role};
 use crate::election::{Campaign, Mandate, VoteSpeed, vote_time};
@@ -135,9 +133,6 @@ impl Replica {
         is_current: bool,
         request: RequestVote,
     ) {
-        if self.follower().is_none() {
-            self.member.offer_tail(host, from.node, request.last);
-        }
         self.member.tell_of_members(host, from.node, request.is_settled);
         self.voter.on_release(request.released);
         if self.follower().is_some() && request.released >= self.member.state.term() {
@@ -334,19 +329,5 @@ impl Replica {
         let wait =
             if is_queued { vote_time(cx, &self.member) } else { self.member.exchange_time(cx) };
         self.timer.await_turn(cx, &self.member, cx.now.instant + wait, leader);
-    }
-
-    /// Takes the entries that a stand-in has and this candidate lacks, and then tries again.
-    pub(super) fn on_tail(&mut self, cx: &Context, host: &mut Host<'_>, tail: LogTail) {
-        let agreed = self.member.agreement_with(&tail).filter(|_| self.is_pre_voting());
-        let Some(agreed) = agreed else { return };
-        if agreed < self.member.state.log().last_index() {
-            // This term's leader may have been told of the entries that go, and would never ask again.
-            self.enter_term(cx, host, self.member.state.term().next());
-        }
-        self.member.state.merge(host.storage, tail.prev.index, tail.entries);
-        if self.member.state.log().last() == tail.last {
-            self.timer.set(cx.now.instant);
-        }
     }
 }

@@ -114,7 +114,7 @@ impl Replica {
                 self.on_request_vote(cx, host, from, is_current, request)
             }
             (Rpc::VoteReply(reply), _) => self.on_vote_reply(cx, host, from, is_current, reply),
-            (Rpc::LogTail(tail), _) => self.on_tail(cx, host, tail),
+            (Rpc::LogTail(_), _) => {}
             (Rpc::Stop(message), role) => {
                 let was_confirmed = member.is_confirmed();
                 member.on_stop_message(cx, host, from, message);

@@ -8,14 +8,13 @@ use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{
     AppendEntries, AppendKind, AppendReject, AppendReply, CommitNews, EntryId, FollowerHas,
-    Holding, LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo,
-    TermPresence,
+    LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo, TermPresence,
 };
 
 use super::shortcut::OwedReports;
 use crate::catch_up::{PieceOutcome, Prelude, start_copy, take_piece};
 use crate::host::{Host, Observation, ReplicaOutput};
-use crate::log::{PersistentState, StateChange};
+use crate::log::PersistentState;
 use crate::member::Member;
 use crate::timing::{LONGEST_LAG, SILENCE};
 
@@ -87,17 +86,11 @@ impl Follower {
         let (state, storage) = (&mut member.state, &mut *host.storage);
         match append.kind {
             AppendKind::Heartbeat => self.owe_ack(),
-            AppendKind::Commit => {}
+            AppendKind::Commit | AppendKind::StandIn(_) => {}
             AppendKind::Entries { prev, entries } => {
                 self.on_entries(host, member, from, prev, entries)
             }
             AppendKind::Copy(pass, piece) => self.on_piece(state, storage, pass, *piece),
-            AppendKind::StandIn(base) => {
-                self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
-                if state.holding() == Holding::Partial {
-                    state.record(storage, StateChange::TakeLog);
-                }
-            }
         }
 
         if from.sent >= self.grant.asked_at {
@@ -106,13 +99,12 @@ impl Follower {
             self.was_heard |= append.hears;
         }
         self.commit = self.commit.max(append.commit);
-        if member.state.is_whole() || (member.state.takes_entries() && !append.copies) {
+        if member.state.is_whole() {
             if self.verified >= self.commit {
                 self.caught_up_at = Some(cx.now.instant);
             }
             member.commit_through(cx, host, self.commit.min(self.verified));
         }
-        member.state.advance_backed(append.backed);
         member.state.trim(cx, append.floor, append.needed, KEPT_SHARE);
     }
 
@@ -125,7 +117,7 @@ impl Follower {
         entries: Vec<LogEntry>,
     ) {
         let (state, log) = (&member.state, member.state.log());
-        if !state.takes_entries() {
+        if !state.is_whole() {
             return self.owe_ack();
         }
         if !log.contains(prev) {
@@ -198,14 +190,13 @@ impl Follower {
     pub fn flush(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) {
         let (state, confirmed) = (&member.state, member.is_confirmed());
         let synced = self.verified.min(state.durable());
-        if state.takes_entries() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
+        if state.is_whole() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
             let index = if Bug::ReportBeforeSync.is_planted() { self.verified } else { synced };
             self.owed.send(cx, host, EntryId { shard: state.shard, term: state.term(), index });
         }
 
         let cursor = state.cursor().cloned().or_else(|| self.prelude.cursor(state));
         let has = match cursor.map(Box::new) {
-            Some(cursor) if state.takes_entries() => FollowerHas::LogAndPart(synced, cursor),
             Some(cursor) => FollowerHas::Part(cursor),
             None if state.is_whole() => FollowerHas::Log(synced),
             None => FollowerHas::Nothing,

@@ -119,8 +119,6 @@ impl Followers {
         let (AppendReject { prev, hint, .. }, base) = (reject, state.log().base_index());
         if prev > base {
             follower.resume_after(cx.now.instant, hint.clamp(base, LogIndex(prev.0 - 1)));
-        } else if follower.is_wanted_as_stand_in || follower.is_log_only() {
-            follower.needs_base = true;
         } else {
             follower.copy = Some(CopySender::new(cx, state, storage, None));
         }
@@ -141,20 +139,6 @@ impl Followers {
             let would_be_slow = follower.limping || cx.far_round.contains(&follower.node);
             follower.eligible_since =
                 follower.able_since.filter(|_| !would_be_slow && !follower.is_out_of_room);
-        }
-    }
-
-    /// The `wanted` one is to take the log without the rows. Of the others that hold only the log,
-    /// those that `need_rows` are to be copied them.
-    pub fn direct_stand_ins(
-        &mut self,
-        wanted: Option<NodeId>,
-        need_rows: impl Fn(&FollowerProgress) -> bool,
-    ) {
-        for follower in self.iter_mut() {
-            follower.is_wanted_as_stand_in = wanted == Some(follower.node);
-            follower.needs_rows =
-                follower.is_log_only() && !follower.is_wanted_as_stand_in && need_rows(follower);
         }
     }
 

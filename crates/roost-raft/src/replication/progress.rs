@@ -44,16 +44,8 @@ pub struct FollowerProgress {
     pub is_spared: bool,
     /// Synced by the follower. Never falls.
     pub matched: LogIndex,
-    /// The part of that which it has acknowledged while whole and confirmed.
-    pub matched_whole: LogIndex,
     /// As of the last ack.
     pub holding: Holding,
-    /// It is to take the log without waiting for the rows.
-    pub(super) is_wanted_as_stand_in: bool,
-    /// It is to be told at which entry its log begins.
-    pub(super) needs_base: bool,
-    /// It holds only the log, and is now to be copied the rows.
-    pub(super) needs_rows: bool,
     /// The next append follows this index. At least `matched`.
     pub(super) sent: LogIndex,
     /// Where and when sending last began again. Rejections of earlier appends are out of date.
@@ -97,11 +89,7 @@ impl FollowerProgress {
             is_out_of_room: false,
             is_spared: false,
             matched: LogIndex::default(),
-            matched_whole: LogIndex::default(),
             holding: Holding::Blank,
-            is_wanted_as_stand_in: false,
-            needs_base: false,
-            needs_rows: false,
             sent,
             resumed: (sent, Instant::default()),
             timed: None,
@@ -121,10 +109,6 @@ impl FollowerProgress {
 
     pub fn has_answered(&self) -> bool {
         self.latest.is_some()
-    }
-
-    pub fn is_log_only(&self) -> bool {
-        self.holding == Holding::LogOnly
     }
 
     pub fn is_being_copied(&self) -> bool {
@@ -167,12 +151,7 @@ impl FollowerProgress {
         self.promised = self.promised.max(Some(ack.grant.asked_at));
 
         self.holding = ack.has.holding();
-        let (FollowerHas::Log(index) | FollowerHas::LogAndPart(index, _)) = ack.has else {
-            return None;
-        };
-        if self.confirmed && self.holding == Holding::Whole {
-            self.matched_whole = self.matched_whole.max(index);
-        }
+        let FollowerHas::Log(index) = ack.has else { return None };
         if index > self.matched {
             (self.matched, self.sent) = (index, self.sent.max(index));
             self.retry.reset(now);
@@ -193,14 +172,8 @@ impl FollowerProgress {
     ) {
         let (now, log) = (cx.now.instant, state.log());
         let cursor = ack.has.cursor();
-        self.needs_base |= self.is_wanted_as_stand_in
-            && matches!(ack.has, FollowerHas::Part(_) | FollowerHas::Nothing);
         let taken = match (&ack.has, &mut self.copy) {
             (&FollowerHas::Log(index), None) => log.bytes_between(self.matched, index) as usize,
-            (&FollowerHas::LogAndPart(index, _), None) if !self.needs_rows => {
-                log.bytes_between(self.matched, index) as usize
-            }
-            (FollowerHas::Part(_) | FollowerHas::Nothing, None) if self.is_wanted_as_stand_in => 0,
             (&FollowerHas::Log(index), Some(_)) if index >= log.base_index() => {
                 (self.copy, self.matched) = (None, self.matched.max(index));
                 self.copied = Some((index, now));
@@ -295,9 +268,9 @@ impl FollowerProgress {
         self.heard.is_silent(now)
     }
 
-    /// Whether it is sent appends. A copy brings its own entries, except to a stand-in.
+    /// Whether it is sent appends. A copy brings its own entries.
     pub fn takes_entries(&self) -> bool {
-        self.copy.is_none() || self.is_log_only()
+        self.copy.is_none()
     }
 
     /// Whether more entries may be sent now.
@@ -330,7 +303,7 @@ impl FollowerProgress {
     }
 
     pub fn validate(&self, log: &Log) {
-        let indexes = [self.matched_whole, self.matched, self.sent, log.last_index()];
+        let indexes = [self.matched, self.sent, log.last_index()];
         assert!(indexes.is_sorted(), "follower {} is at {indexes:?}", self.node);
     }
 }

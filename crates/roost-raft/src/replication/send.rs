@@ -56,8 +56,6 @@ pub struct AppendSender<'a> {
     pub racers: &'a Racers,
     pub heartbeats: Heartbeats,
     pub roll_call: Option<Asking>,
-    /// No append to a member that holds only the log begins after this entry.
-    pub stand_in_limit: LogIndex,
     /// These go in every [`AppendEntries`].
     pub floor: LogIndex,
     pub needed: Option<LogIndex>,
@@ -68,10 +66,6 @@ impl AppendSender<'_> {
     pub fn replicate(&self, cx: &mut Context, host: &mut Host<'_>, followers: &mut Followers) {
         let (now, state, log) = (self.now, &self.member.state, self.member.state.log());
         for follower in followers.iter_mut() {
-            if std::mem::take(&mut follower.needs_base) {
-                follower.resume_after(now, state.backed());
-                self.send(host, follower, AppendKind::StandIn(state.backed_base()));
-            }
             self.send_pieces(cx, host, follower);
             if follower.sent < log.base_index() && follower.takes_entries() {
                 // It may have more than we know. If not, it rejects the append and gets a copy.
@@ -111,8 +105,7 @@ impl AppendSender<'_> {
     /// Sends as much of the log as the follower's window allows.
     fn send_entries(&self, host: &mut Host<'_>, follower: &mut FollowerProgress) {
         let log = self.member.state.log();
-        let limit = if follower.is_log_only() { self.stand_in_limit } else { log.last_index() };
-        while follower.sent < limit && follower.is_open(self.now, log) {
+        while follower.sent < log.last_index() && follower.is_open(self.now, log) {
             let entries = log.entries_after(follower.sent, APPEND_BYTES);
             let prev = log.position(follower.sent).expect("sending resumes within the log");
             follower.on_sent(self.now, LogIndex(prev.index.0 + entries.len() as u64));
@@ -146,7 +139,7 @@ impl AppendSender<'_> {
         let append = AppendEntries {
             promise: self.heartbeats.promise,
             commit: state.commit(),
-            backed: state.backed(),
+            backed: state.commit(),
             floor: self.floor,
             needed: self.needed,
             serves: self.serves,

@@ -3,7 +3,6 @@
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, SiteId};
 use roost_core::request::{IdempotencyKey, Request, SendTime};
-use roost_core::shard::OldLeaders;
 use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
@@ -169,24 +168,6 @@ fn a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time() 
     sim.start(NodeId(3));
     sim.run_for(secs(10));
     assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
-}
-
-/// Siblings share no shard, so they too keep their times apart.
-#[test]
-fn a_sibling_that_is_ahead_does_not_stand_in() {
-    let _old_leaders = OldLeaders::imitate();
-    let mut sim = Sim::in_world(Seed(7), &metros(&[3, 2]), 2);
-    sim.run_for(secs(5));
-    let voters = |sim: &Sim| -> Vec<_> {
-        sim.statuses(NodeId(0)).into_iter().flat_map(|it| it.voters.concat()).collect()
-    };
-    let before = voters(&sim);
-    let siblings: Vec<_> = sim.nodes().filter(|it| !before.contains(it)).collect();
-    assert_eq!(siblings.len(), 5);
-    reboot_into_a_jump(&mut sim, &siblings);
-    sim.crash(NodeId(2));
-    sim.run_for(secs(5));
-    assert_eq!(voters(&sim), before);
 }
 
 /// Too few sites are left in the first metro, so the new node's shards are founded across both.

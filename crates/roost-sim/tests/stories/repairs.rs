@@ -4,14 +4,12 @@ use std::time::Duration;
 
 use roost_core::copier::Limits;
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::{Holding, OldLeaders, ShardStatus};
+use roost_core::shard::{Holding, ShardStatus};
 use roost_sim::{Ask, Call, Object, Sim, ms, secs};
-use serde_json::json;
 
 use crate::known_bugs::setup::{
     cluster, crash_all_in, register_in, status_at, takes_a_write_within,
 };
-use crate::raw::write_request;
 
 /// A shard that `nyc1` leads, with a register whose keys fill many pages.
 pub struct Shard {
@@ -56,91 +54,26 @@ impl Shard {
         self.write_until(span, |_| false);
     }
 
-    pub fn write_until_a_stand_in_enters(&mut self) {
-        assert!(self.write_until(secs(5), |status| status.voters.len() == 2));
-    }
-
     pub fn takes_a_write_within(&mut self, limit: Duration) -> bool {
         takes_a_write_within(&mut self.sim, limit, self.members[0], &self.register)
     }
 }
 
-// A site is dead, a member pauses, and the far member dies as the paused one's stand-in enters.
-#[test]
-fn a_shard_with_three_whole_members_serves_however_its_stand_in_entered() {
-    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
-    let [leader, _, paused, _, far] = shard.members;
-    crash_all_in(&mut shard.sim, "nyc4");
-    shard.write_for(secs(2));
-    shard.sim.pause(paused);
-    shard.write_until_a_stand_in_enters();
-    shard.sim.crash(far);
-    shard.sim.resume(paused);
-    shard.write_for(secs(16));
-
-    let large = write_request(&shard.register.key, "put", json!({"value": "v".repeat(500_000)}));
-    let is_answered = |_: &_| shard.sim.request(leader, large.clone()).unwrap().answer.is_ok();
-    let answered = (0..24).take_while(is_answered).count();
-    assert!(answered == 24, "it stopped after {answered} writes of 0.5 MB");
-}
-
-// The same, but the stand-in has taken all the log that it may before its copy ends.
-#[test]
-fn a_shard_that_has_outrun_its_stand_ins_copy_goes_on_once_that_ends() {
-    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
-    let [leader, _, paused, _, far] = shard.members;
-    shard.copy_pace = 400;
-    crash_all_in(&mut shard.sim, "nyc4");
-    shard.write_for(secs(2));
-    shard.sim.pause(paused);
-    shard.write_until_a_stand_in_enters();
-    shard.sim.crash(far);
-    shard.sim.resume(paused);
-    let large = write_request(&shard.register.key, "put", json!({"value": "v".repeat(500_000)}));
-    let is_answered = |_: &_| shard.sim.request(leader, large.clone()).unwrap().answer.is_ok();
-    assert!((0..24).take_while(is_answered).count() < 24, "the copy was not slow enough");
-
-    shard.copy_pace = 1 << 20;
-    let is_repaired = |it: &ShardStatus| it.voters.len() == 1 && !it.voters[0].contains(&far);
-    assert!(shard.write_until(secs(30), is_repaired));
-    assert!(shard.takes_a_write_within(secs(1)));
-}
-
-// A site is dead, and the second clean stop comes as the first one's stand-in enters.
-#[test]
-fn two_clean_restarts_beside_a_dead_site_need_no_operator_as_a_stand_in_enters() {
-    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
-    let [_, _, first, _, far] = shard.members;
-    crash_all_in(&mut shard.sim, "nyc4");
-    shard.write_for(secs(2));
-    shard.sim.stop_cleanly(&[first]);
-    shard.write_until_a_stand_in_enters();
-    shard.sim.stop_cleanly(&[far]);
-    [first, far].into_iter().for_each(|id| shard.sim.start(id));
-    assert!(shard.takes_a_write_within(secs(20)), "it waits for the dead site");
-}
-
-// The same at every moment of the change, and with the change back that the first one's return brings.
+// A site is dead, and a dead member's sibling has become the learner. The far member stops cleanly at
+// each moment of the change.
 #[test]
 fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
-    for (is_change_back, delay) in
-        [false, true].into_iter().flat_map(|it| [0, 30, 60, 90, 120, 150].map(|delay| (it, delay)))
-    {
-        let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
+    for delay in (0..=900).step_by(30) {
+        let mut shard = Shard::new(&[4, 1], 2);
         let [_, _, first, _, far] = shard.members;
         crash_all_in(&mut shard.sim, "nyc4");
         shard.write_for(secs(2));
         shard.sim.stop_cleanly(&[first]);
-        if is_change_back {
-            shard.write_for(secs(2));
-            shard.sim.start(first);
-        } else {
-            assert!(shard.write_until(secs(5), |status| status.members.len() == 6));
-        }
+        assert!(shard.write_until(secs(15), |status| status.members.len() == 6));
         shard.write_for(ms(delay));
-        shard.sim.stop_cleanly(&[first, far][usize::from(!is_change_back)..]);
+        shard.sim.stop_cleanly(&[far]);
         [first, far].into_iter().for_each(|id| shard.sim.start(id));
-        assert!(shard.takes_a_write_within(secs(10)), "after {delay} ms, back: {is_change_back}");
+        assert!(shard.takes_a_write_within(secs(10)), "after {delay} ms");
     }
 }
 

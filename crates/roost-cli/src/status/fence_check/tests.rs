@@ -108,7 +108,7 @@ fn a_change_of_voters_counts_though_only_one_log_has_it() {
 }
 
 #[test]
-fn two_lost_sites_are_two_losses_although_one_had_a_stand_in() {
+fn two_lost_sites_are_two_losses_although_a_sibling_replaced_one() {
     let after = [0, 2, 3, 4, 5];
     assert_eq!(Case::new(&[after], &[0, 1, 5]).objection(&[0, 1, 5]), None);
     assert_eq!(Case::new(&[after, FOUNDERS], &[0, 1, 5]).objection(&[0, 1, 5]), None);

@@ -26,7 +26,7 @@ pub struct Cluster {
     pub environment: Vec<(&'static str, String)>,
     /// Variables that its commands are run with.
     pub command_environment: Vec<(&'static str, String)>,
-    /// What its commands run, and its nodes unless `roost dev` has started them.
+    /// What its commands and nodes run from now on.
     pub binary: String,
     dev: Option<Child>,
     /// Nodes that `roost dev` started, and that have not been ended since.
@@ -91,11 +91,16 @@ impl Cluster {
 
     /// Leaves `sites.json` and `nodes.txt` in its folder.
     pub fn write_lists(&mut self) {
+        self.write_lists_with(1);
+    }
+
+    pub fn write_lists_with(&mut self, nodes_per_site: usize) {
         let site = |n: u8| json!({"name": format!("nyc{n}"), "lat": 40.0 + f64::from(n) / 2.0, "lon": -74});
         let (topology, nodes) = (self.dir().join(SITES_FILE), self.dir().join(NODES_FILE));
         std::fs::write(&topology, json!({"sites": Vec::from_iter((1..=5).map(site))}).to_string())
             .unwrap();
-        let lines: String = (1..=5).map(|n| format!("nyc{n} {}\n", self.free_address())).collect();
+        let sites = (1..=5).flat_map(|n| std::iter::repeat_n(n, nodes_per_site));
+        let lines: String = sites.map(|n| format!("nyc{n} {}\n", self.free_address())).collect();
         std::fs::write(&nodes, lines).unwrap();
     }
 
@@ -157,7 +162,7 @@ impl Cluster {
     pub async fn run_dev_with(&mut self, options: &[&str]) {
         let listing = self.dir().join("cluster.json");
         let _ = std::fs::remove_file(&listing);
-        let mut command = Command::new(ROOST);
+        let mut command = Command::new(&self.binary);
         command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(options);
         command.envs(self.environment.clone());
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
@@ -311,7 +316,7 @@ impl Cluster {
             let plain =
                 [&self.binary, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
-            self.start_as(name, Command::new(&command[0]).args(&command[1..]));
+            self.start_as(name, Command::new(self.binary.clone()).args(&command[1..]));
         }
     }
 

@@ -30,10 +30,23 @@ impl Writers {
     /// One writer entering at each of these nodes. A write that fails in spite of the client's
     /// retries fails the test.
     pub fn start(cluster: &Cluster, gateways: &[&str]) -> Self {
+        Self::start_sharing(cluster, gateways, "shared")
+    }
+
+    /// The same, but they need no shard outside their own metro.
+    pub fn start_local(cluster: &Cluster, gateways: &[&str]) -> Self {
+        Self::start_sharing(
+            cluster,
+            gateways,
+            &format!("shared@{}", cluster.node(gateways[0]).site),
+        )
+    }
+
+    fn start_sharing(cluster: &Cluster, gateways: &[&str], shared: &str) -> Self {
         let mut writers = Self { tasks: Vec::new(), counts: Vec::new(), stop: Arc::default() };
         for &gateway in gateways {
             let (client, count) = (cluster.roaming_client(gateway), Arc::<AtomicUsize>::default());
-            let logs = ["shared".to_owned(), format!("own@{}", cluster.node(gateway).site)];
+            let logs = [shared.to_owned(), format!("own@{}", cluster.node(gateway).site)];
             let writer =
                 write(client, gateway.to_owned(), logs, count.clone(), writers.stop.clone());
             writers.tasks.push(tokio::spawn(writer));

@@ -18,7 +18,7 @@ use crate::harness::{Cluster, NYC, call, copy_folder, read, until};
 
 const SEATS_SOLD: usize = 4;
 
-fn unpack(release: &str) -> TempDir {
+pub fn unpack(release: &str) -> TempDir {
     let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let folder = tempfile::tempdir().unwrap();
     let tar = Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).output();
@@ -31,15 +31,18 @@ pub fn read_config(folder: &Path) -> Value {
 }
 
 /// A stopped cluster with the recorded folders. Ports and certificates do not keep, so those are new.
-async fn with_folders_of(recorded: &Path) -> Cluster {
+pub async fn with_folders_of(recorded: &Path) -> Cluster {
     let mut cluster = Cluster::empty();
-    cluster.init().await;
-    let id = read_config(&recorded.join(NYC[0]))["id"].take();
+    let mut first = read_config(&recorded.join(NYC[0]));
+    cluster.write_lists_with(first["addresses"].as_array().unwrap().len() / NYC.len());
+    let lists = cluster.dir().to_owned();
+    cluster.init_from(&lists).await;
+    let id = first["id"].take();
     let (authority, operator) =
         (Authority::generate(id.as_str().unwrap()).unwrap(), cluster.dir().join("operator"));
     authority.0.save(&operator, "authority").unwrap();
     fs::write(operator.join("trusted.pem"), &authority.0.certificate).unwrap();
-    for name in NYC {
+    for name in &cluster.names() {
         let folder = cluster.dir().join(name);
         let (mut config, today) = (read_config(&recorded.join(name)), read_config(&folder));
         for part in ["addresses", "token_keys"] {
@@ -63,8 +66,9 @@ async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
     let then = humantime::parse_rfc3339(header["began"].as_str().unwrap()).unwrap();
     let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
     let offset_ms = millis(then) + 3000 - millis(SystemTime::now());
-    let faults = json!({"clocks": BTreeMap::from(NYC.map(|name| (name, offset_ms)))});
-    for folder in NYC.map(|name| cluster.dir().join(name)) {
+    let names = cluster.names();
+    let faults = json!({"clocks": BTreeMap::from_iter(names.iter().map(|name| (name, offset_ms)))});
+    for folder in names.iter().map(|name| cluster.dir().join(name)) {
         let mut config = read_config(&folder);
         config["mode"] = "test_bed".into();
         // Founding links all the nodes to one file.
@@ -72,8 +76,8 @@ async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
         fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
         fs::write(folder.join(FAULTS_FILE), faults.to_string()).unwrap();
     }
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
+    cluster.start(&names);
+    cluster.until_healthy(&names).await;
 }
 
 /// The rows, the idempotency keys and the waiting timer.
@@ -99,9 +103,13 @@ async fn open_folders(release: &str, can_roll: bool) {
         let refusal = cluster.roost(&["upgrade-folder"]).await.error();
         assert!(refusal.contains("add --yes") && !refusal.contains("not checked"), "{refusal}");
         assert!(!refusal.contains("roost retire"), "{refusal}");
+        assert_eq!(refusal.contains("stands in"), release.ends_with("stand-ins"), "{refusal}");
         cluster.start(&NYC[..1]);
         assert_eq!(cluster.exit_code(NYC[0]).await, Some(78));
-        assert!(cluster.log(NYC[0]).contains("`roost upgrade-folder`"));
+        let log = cluster.log(NYC[0]);
+        assert!(log.contains("`roost finish-upgrade`") && log.contains("`roost upgrade-folder`"));
+        let data = [recorded.path().join(NYC[0]).join("data"), cluster.data_dir(NYC[0])];
+        assert!(Command::new("diff").arg("-r").args(data).status().unwrap().success());
         cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
     }
     assert!(cluster.roost(&["upgrade-folder"]).await.ok().contains("Nothing was changed"));
@@ -110,8 +118,8 @@ async fn open_folders(release: &str, can_roll: bool) {
     assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
 
     finish_upgrade(&cluster, if can_roll { 5 } else { 6 }).await;
-    cluster.kill(&NYC).await;
-    cluster.start(&NYC);
+    cluster.kill(&cluster.names()).await;
+    cluster.start(&cluster.names());
     assert_is_whole(&cluster).await;
 }
 
@@ -146,6 +154,7 @@ releases! {
     disk_format_3: "d031bd6", can_roll: false;
     unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", can_roll: false;
     disk_format_4: "7224fecd", can_roll: false;
+    stand_ins_of_0_2: "7224fecd-stand-ins", can_roll: false;
     disk_format_5: "292d6b5f", can_roll: false;
     unfinished_upgrade_to_0_4: "292d6b5f-then-75bce239", can_roll: false;
     disk_format_6: "75bce239", can_roll: true;

@@ -18,8 +18,7 @@ pub struct Membership {
     pub voters: Vec<NodeId>,
     /// While a voter is being replaced: the five from before, whose quorum is needed too.
     pub former_voters: Vec<NodeId>,
-    /// Gets the log, and will replace a voter once it has caught up. It may be the voter that has
-    /// just made way for a stand-in.
+    /// Gets the log, and will replace a voter once it has caught up.
     pub learner: Option<NodeId>,
     /// A member is confirmed once it has synced a committed entry that names its incarnation.
     pub incarnations: Incarnations,

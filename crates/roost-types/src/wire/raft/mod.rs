@@ -116,6 +116,7 @@ pub enum Rpc {
     AskMembers,
     /// Tells a node with no leader who the members are as of this committed entry.
     Members(LogBase),
+    /// Only a [stand-in](Holding::LogOnly) sends it, and it is ignored.
     LogTail(LogTail),
     Stop(StopMessage),
     /// Tells a drained follower which members hold a current copy.
@@ -166,7 +167,7 @@ impl Rpc {
 pub struct AppendEntries {
     pub promise: PromiseLength,
     pub commit: LogIndex,
-    /// Three whole members have synced the log through here.
+    /// The commit again. A follower of release 0.4.0 drops no log after it.
     pub backed: LogIndex,
     /// Every member has the log through here, so nobody need keep it in memory.
     pub floor: LogIndex,
@@ -178,8 +179,7 @@ pub struct AppendEntries {
     pub hears: bool,
     /// Whether the leader finds that this follower's node limps.
     pub limps: bool,
-    /// Whether the follower is being sent a copy. A stand-in then applies entries only as pieces
-    /// bring them, or its rows would be newer than their pages.
+    /// Whether the follower is being sent a copy. Only release 0.4.0 reads it.
     pub copies: bool,
     pub kind: AppendKind,
 }
@@ -196,7 +196,7 @@ pub enum AppendKind {
         entries: Vec<LogEntry>,
     },
     Copy(Pass, Box<Piece>),
-    /// Has a member that lacks this backed entry, or the rows, take the log from there.
+    /// Only a [stand-in](Holding::LogOnly) is sent it, and it is ignored.
     StandIn(LogBase),
 }
 
@@ -242,7 +242,8 @@ pub enum Holding {
     /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
     /// after its removal, and so it vetoes any recovery of the membership that it left.
     Tombstone,
-    /// The log, as a whole member has it, but at most part of the rows: it is a stand-in.
+    /// The log, but at most part of the rows. Releases before 0.3.0 made such *stand-ins*, and this
+    /// one empties its own as it starts.
     LogOnly,
 }
 
@@ -252,7 +253,7 @@ pub enum FollowerHas {
     /// The leader's log, synced through here.
     Log(LogIndex),
     Part(Box<CopyCursor>),
-    /// Both, as a stand-in has.
+    /// Both, as a stand-in has. It counts as `Part`.
     LogAndPart(LogIndex, Box<CopyCursor>),
     Nothing,
 }

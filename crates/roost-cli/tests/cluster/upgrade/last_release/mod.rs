@@ -1,20 +1,30 @@
 //! The real binary of the last release, under load, on its way to this one.
 
+#[cfg(feature = "typescript")]
+mod deployed_app;
+
+use std::collections::BTreeSet;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::queued_sale;
+use super::released_data::{read_config, unpack, with_folders_of};
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
 
-async fn founded_by_last_release() -> Cluster {
+pub fn last_release() -> String {
+    std::env::var("ROOST_LAST").expect("scripts/test names the binary")
+}
+
+pub async fn founded_by_last_release() -> Cluster {
     let mut cluster = Cluster::empty();
-    cluster.binary = std::env::var("ROOST_LAST").expect("scripts/test names the binary");
+    cluster.binary = last_release();
     cluster.run_production().await;
     cluster
 }
 
 /// As the manual says to. The operator's command is replaced first.
-async fn roll_out(cluster: &mut Cluster, writers: &Writers, names: &[&str], binary: &str) {
+pub async fn roll_out(cluster: &mut Cluster, writers: &Writers, names: &[&str], binary: &str) {
     binary.clone_into(&mut cluster.binary);
     for name in names {
         cluster.roost(&["drain", name]).await.ok();
@@ -66,20 +76,20 @@ async fn open_sale(cluster: &Cluster) -> Writers {
 }
 
 /// Of each node's disk, and of its configuration.
-fn formats(cluster: &Cluster) -> Vec<(String, Value)> {
-    let of_node = |name| {
+fn formats(cluster: &Cluster) -> BTreeSet<(String, u64)> {
+    let of_node = |name: &String| {
         let disk = std::fs::read_to_string(cluster.data_dir(name).join("format")).unwrap();
         let config = std::fs::read(cluster.dir().join(name).join("charter.json")).unwrap();
-        (disk, serde_json::from_slice::<Value>(&config).unwrap()["format"].take())
+        (disk, serde_json::from_slice::<Value>(&config).unwrap()["format"].as_u64().unwrap())
     };
-    NYC.map(of_node).into()
+    cluster.names().iter().map(of_node).collect()
 }
 
-fn everywhere(disk: u16, config: u16) -> Vec<(String, Value)> {
-    vec![(format!("roost disk format {disk}\n"), config.into()); NYC.len()]
+fn everywhere(disk: u16, config: u64) -> BTreeSet<(String, u64)> {
+    [(format!("roost disk format {disk}\n"), config)].into()
 }
 
-pub async fn finish_upgrade(cluster: &Cluster, config_format_before: u16) {
+pub async fn finish_upgrade(cluster: &Cluster, config_format_before: u64) {
     assert_eq!(formats(cluster), everywhere(6, config_format_before));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
     assert!(finished.contains("Wire version 8 is in force"));
@@ -94,7 +104,7 @@ async fn assert_hall_is_guarded(cluster: &Cluster) {
 }
 
 pub fn assert_all_was_understood(cluster: &Cluster) {
-    for name in NYC {
+    for name in &cluster.names() {
         let log = cluster.log(name);
         assert!(!log.contains("unreadable") && !log.contains("a panic"), "{log}");
         assert!(!cluster.data_dir(name).join("set-aside").exists(), "{log}");
@@ -144,4 +154,60 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
         restored.resume().await;
         assert_sold(restored, 2).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn a_cluster_that_has_not_finished_its_last_upgrade_is_told_to_do_so() {
+    let mut cluster = with_folders_of(unpack("292d6b5f-then-75bce239").path()).await;
+    cluster.binary = last_release();
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+
+    cluster.binary = ROOST.into();
+    let address = cluster.free_address();
+    let refusal = cluster.roost(&["add", "nyc1", &address]).await.error();
+    assert!(refusal.contains("its `roost finish-upgrade`"), "{refusal}");
+    let addresses = read_config(&cluster.dir().join(NYC[0]))["addresses"].take();
+    assert_eq!(addresses.as_array().unwrap().len(), NYC.len());
+    cluster.end(&NYC[..1], Signal::TERM).await;
+    cluster.start(&NYC[..1]);
+    assert_eq!(cluster.exit_code(NYC[0]).await, Some(78));
+
+    cluster.binary = last_release();
+    cluster.start(&NYC[..1]);
+    cluster.until_healthy(&NYC).await;
+    cluster.roost(&["finish-upgrade"]).await.ok();
+    cluster.end(&NYC, Signal::TERM).await;
+    cluster.binary = ROOST.into();
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    finish_upgrade(&cluster, 5).await;
+}
+
+/// A shard that may have lost entries waits for its audit, which the other metro cannot answer. So
+/// its members of either release must be able to tell a restarted leader that nothing is lost.
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down() {
+    let mut cluster = Cluster::empty();
+    cluster.binary = last_release();
+    cluster.run_dev().await;
+    let london = Vec::from_iter(cluster.names().into_iter().filter(|it| it.starts_with("lon")));
+    let writers = Writers::start_local(&cluster, &NYC);
+    writers.make_progress(10).await;
+    cluster.kill(&london).await;
+
+    for upgraded in [2, 3, 5] {
+        for pair in (0..NYC.len()).flat_map(|second| (0..second).map(move |it| [it, second])) {
+            cluster.kill(&pair.map(|it| NYC[it])).await;
+            for node in pair {
+                cluster.binary = if node < upgraded { ROOST.into() } else { last_release() };
+                cluster.start(&[NYC[node]]);
+            }
+            writers.make_progress(3).await;
+            cluster.until_healthy(&NYC).await;
+        }
+    }
+    writers.verify(&cluster.client(NYC[0])).await;
 }
