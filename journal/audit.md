@@ -231,3 +231,15 @@ always did. An error from such a node, and any failure of a running one, still c
 Seed 2701 at `af0063d` failed `due_timers_ring_first` three times in the part `clocks`. A queue's owner was 240 ms fast when it set a timer, and 240 ms slow when that was due,
 so the timer rang about 440 ms late. The promise is 250. Each reading was within the 250 ms in which a clock was believed, and we had overlooked that a timer is exposed at both
 its ends. The fault is as old as that tolerance, and shows only when the clock that is stepped is that owner's. The tolerance is now 125 ms, and the check is as it was.
+
+## Deleted in 0.5.0
+
+It had grown to 5,000 lines, and nothing ran it. The last run on record failed a check of timing, and was never repeated. The choice was to run it in CI or delete it.
+
+| Option | Why not |
+|---|---|
+| All of it in CI | It needs a release build, twelve quiet cores, eight minutes and 8 GB. Its checks of timing would fail beside other stages |
+| A short part in CI, on the debug build | That keeps a tenth of it alive. `faults` alone overlaps `roost bench chaos` and the tests on real processes, which CI already runs |
+| Keep it for occasional use | Its worth was that its author had read only the promises. Whoever ports it to each changed promise, as 0.5.0's restores would need, has read the code |
+
+So a second opinion is better written anew, by a reader of the promises of the day. Commit `75bce239` has the last version.

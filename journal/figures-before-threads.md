@@ -139,7 +139,7 @@ The generator fell behind in every run of the hot object, and left over 1% of it
 | Check | Result |
 |---|---|
 | [The simulator](../docs/internals/testing.md#the-simulator): `roost-sim 1500000000 --count 1500` | At `e79eb89`, **seed 1500000111 fails**: [a leader's time jumps](bugs/keepers-follow-a-jump.md) while nearly every clock is wrong. The rest pass |
-| [The audit](../docs/internals/testing.md#the-audit), with seed 7, but for `repair` and `deploys` | At `ce19bd8`, on a busy machine, 145 checks held and **one failed**: 467 of a crowd's answers took over 5 s. Gateways now give up sooner, and the audit has not been run since |
+| [The audit](audit.md), with seed 7, but for `repair` and `deploys` | At `ce19bd8`, on a busy machine, 145 checks held and **one failed**: 467 of a crowd's answers took over 5 s. Gateways now give up sooner, and the audit has not been run since |
 | `scripts/drills surge`: five nodes on one core get three times their capacity, and lose a site | At `c4516a3`, on a busy machine: no wrong answer, and no election by load alone. Normal 1 to 2 s after the surge if clients hold back, and **7 to 11 s if they do not**. [Three runs of each](surge-drill.md) |
 | `scripts/drills rejoin`: a follower stops for 12 s while its queue takes 50,000 keyed joins/s | At `9778d8f` it was back within 49 s, while the joins went on. On a starved machine it took 184 s. One run each |
 

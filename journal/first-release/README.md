@@ -431,7 +431,7 @@ At `ad1b721` 100,000 seeds passed and none failed, in 567 simulated hours: 72.3 
 | Flipped bits | 11,050 | Nodes added, retired, lost | 17,339, 16,735, 16,636 |
 
 `target/sim/roost-sim 950000000 --count 100000`, which takes ten minutes on 22 threads. The 300,000 from 940000000 passed at `d24d11e`,
-which differs only in one rule of imports. The [audit](../../docs/internals/testing.md#the-audit) held all its 34 checks at `ad1b721` (seed 201467), and at
+which differs only in one rule of imports. The [audit](../audit.md) held all its 34 checks at `ad1b721` (seed 201467), and at
 `727d4ec` on ten sites, on thirty, and with two nodes to a site.
 
 | Sites | Nodes | All serve after | Links of an idle node | Its packets/s | Orphans answer after | Extra packets for the loss |
