@@ -27,7 +27,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         // One that is down may come back with the earlier release, and would be shut out.
         let name = remote.name(node);
         let report = report.with_context(|| format!("{name} must answer, or be removed"))?;
-        newest.push((node, report.wire.context("that release has no rolling upgrades")?.newest));
+        newest.push((node, report.wire.newest));
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
     let unreviewed = if common >= 8 {
@@ -90,9 +90,7 @@ fn keys_to_review(config: &ClusterConfig, kept: &[String], doubts: &Doubts) -> R
 /// A node may have been rolled back since it first answered.
 async fn require_all_speak(remote: &Remote, version: u16) -> Result<()> {
     let mut reports = remote.reports_of(remote.config.nodes()).await;
-    reports.retain(|(_, report)| {
-        report.as_ref().ok().and_then(|it| it.wire).is_none_or(|wire| wire.newest < version)
-    });
+    reports.retain(|(_, report)| report.as_ref().ok().is_none_or(|it| it.wire.newest < version));
     anyhow::ensure!(
         reports.is_empty(),
         "wire version {version} is in force, but these nodes have stopped or been rolled back \

@@ -581,6 +581,8 @@ mod tests {
 
     use super::*;
 
+    use crate::{Bundle, Deploy, FileHash};
+
     fn founding() -> ClusterConfig {
         let topology = Topology::parse(include_str!("../../../topologies/world-10.json"));
         let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
@@ -590,6 +592,44 @@ mod tests {
 
     fn tell(from: &ClusterConfig, to: &mut ClusterConfig) {
         to.learn(&from.news_since(to.config_version()).expect("there is news")).unwrap();
+    }
+
+    #[test]
+    fn a_folder_that_is_behind_as_it_is_upgraded_reaches_the_same_configuration() {
+        // Only from wire version 7 on does a rollback keep the release that it undoes.
+        fn deploy_and_roll_back(config: &mut ClusterConfig) {
+            for (code, is_rollback) in [("a", false), ("b", false), ("a", true)] {
+                let after = config.apps.get(DEFAULT_TENANT).map(|it| it.deploy).unwrap_or_default();
+                let bundle = Bundle([("app.js".into(), FileHash::of(code.as_bytes()))].into());
+                let (description, ends) = Default::default();
+                let deploy = Deploy { after, bundle, description, percent: 100, is_rollback, ends };
+                let (tenant, change) = (DEFAULT_TENANT.into(), AppChange::Deploy(deploy.into()));
+                config.apply(ConfigChange::App { tenant, change }).unwrap();
+            }
+        }
+        let raise = |to| ConfigChange::Map(MapChange::RaiseWireVersion(to));
+        for had_finished_upgrade in [false, true] {
+            let mut level = founding();
+            Arc::make_mut(&mut level.map).wire_version = 6;
+            let mut behind = level.clone();
+            deploy_and_roll_back(&mut level);
+            if had_finished_upgrade {
+                level.apply(raise(7)).unwrap();
+            }
+            level.skip_to_oldest_wire_version();
+            behind.skip_to_oldest_wire_version();
+            tell(&level, &mut behind);
+            assert_eq!(behind, level);
+
+            level.apply(raise(8)).unwrap();
+            deploy_and_roll_back(&mut level);
+            tell(&level, &mut behind);
+            assert_eq!(behind, level);
+            assert_eq!(
+                (level.map.skipped_from, level.apps[DEFAULT_TENANT].undone.len()),
+                (None, 1)
+            );
+        }
     }
 
     #[test]

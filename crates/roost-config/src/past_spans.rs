@@ -133,6 +133,16 @@ mod tests {
     }
 
     #[test]
+    fn a_span_that_0_4_noted_beside_nodes_of_0_3_still_counts() {
+        let mut shapes = serde_json::to_value(TenantApp::default().shapes).unwrap();
+        let note = r#"cart.~span {"until":200,"span":{"secs":60,"nanos":0},"trial":null}"#;
+        shapes["retired"] = vec![note].into();
+        let app =
+            TenantApp { shapes: serde_json::from_value(shapes).unwrap(), ..Default::default() };
+        assert_eq!(app.past_spans_with_notes().0["cart"], [past(200, 60)]);
+    }
+
+    #[test]
     fn the_span_of_a_trial_stays_with_its_own_objects() {
         let (share, mut spans) = (Share { release: "a".into(), percent: 50 }, PastSpans::default());
         spans.add("cart", PastSpan { trial: Some((share.clone(), Duration::MAX)), ..past(100, 5) });

@@ -7,7 +7,6 @@ use roost_types::cluster::Slot;
 use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::request::Via;
-use roost_types::wire::objects::AuditId;
 
 use super::backup::Barred;
 use super::channel::{has_received, passwords};
@@ -31,15 +30,7 @@ impl Owner<'_> {
         let (txn, LeaderState { channels, output, cuts, .. }) = (&mut self.txn, &mut *self.state);
         let Ok((password, body)) = body.split_password() else { return };
         match body {
-            OwnerPayload::Audit(term) => {
-                let (index, counts) = channels.counts_for_audit(txn, from);
-                output.hold(index, HeldOutput::Message(from, OwnerPayload::Audited(term, counts)));
-                channels.audit.on_question(txn, (from, AuditId(term.0)), cuts.epoch());
-            }
-            OwnerPayload::Audited(term, counts) if term == txn.log().term() => {
-                channels.audit.on_answer_of_wire_6(txn, from, counts)
-            }
-            OwnerPayload::Audited(..) => {}
+            OwnerPayload::Audit(_) | OwnerPayload::Audited(..) => {} // No release since 0.4.0 asks so.
             OwnerPayload::AuditForPassword(id) => {
                 if channels.audit.on_question(txn, (from, id), cuts.epoch()) {
                     passwords::renew(txn, from);

@@ -22,6 +22,16 @@ impl TokenBucket {
         has_enough
     }
 
+    /// Spends on work that is already done, whether or not there is enough.
+    pub fn charge(&mut self, now: Instant, cost: Duration) {
+        self.full_at = self.full_at.max(now) + cost;
+    }
+
+    /// How long it will take to earn back all that was spent.
+    pub fn debt(self, now: Instant) -> Duration {
+        self.full_at - now
+    }
+
     /// Earns this much at once.
     pub fn credit(&mut self, span: Duration) {
         self.full_at = self.full_at - span;

@@ -61,7 +61,7 @@ impl Partition {
     }
 }
 
-/// `None` from a node that has just gone down, or runs release 0.2.0.
+/// `None` from a node that has just gone down.
 async fn unreached(remote: &Remote, node: NodeId, sites: &[String]) -> Option<Vec<String>> {
     let client = remote.client_of(node).patience(2 * REACH_TIMEOUT).without_retries().build();
     let path = addressed_to(node, "/v1/admin/reach");

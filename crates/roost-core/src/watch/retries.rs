@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use roost_types::collections::Map;
 use roost_types::time::Instant;
+use roost_types::token_bucket::TokenBucket;
 
 use crate::io::ClientId;
 
@@ -33,8 +34,7 @@ pub struct WatchRetries {
 #[derive(Default)]
 struct RetryBudget {
     line: BTreeSet<(Instant, ClientId)>,
-    /// When all that was spent will have been earned back.
-    even_at: Instant,
+    bucket: TokenBucket,
 }
 
 struct WaitingRetry {
@@ -61,23 +61,24 @@ impl WatchRetries {
     }
 
     /// One that has recovered shows that the others may, so the next need not wait for what it spent.
-    pub fn on_recovery(&mut self, now: Instant, tenant: &str) {
+    pub fn on_recovery(&mut self, tenant: &str) {
         for is_costly in [false, true] {
             if let Some(budget) = self.budgets.get_mut(&(tenant.to_owned(), is_costly)) {
-                budget.even_at = now;
+                budget.bucket = TokenBucket::default();
             }
         }
     }
 
     /// Ends the wait of a watch whose pause is over, if its budget allows.
     pub fn next(&mut self, now: Instant) -> Option<ClientId> {
-        self.budgets.retain(|_, budget| !budget.line.is_empty() || now < budget.even_at);
+        self.budgets.retain(|_, budget| !budget.line.is_empty() || !budget.bucket.is_full(now));
         let budget = self.budgets.values_mut().find(|budget| {
-            budget.even_at <= now + BURST && budget.line.first().is_some_and(|&(due, _)| due <= now)
+            budget.bucket.debt(now) <= BURST
+                && budget.line.first().is_some_and(|&(due, _)| due <= now)
         })?;
         let (_, client) = budget.line.pop_first()?;
         let took = self.waiting.remove(&client).expect("it was in line").took;
-        budget.even_at = now.max(budget.even_at) + took.min(LONGEST_RUN) * TIME_PER_RUN;
+        budget.bucket.charge(now, took.min(LONGEST_RUN) * TIME_PER_RUN);
         Some(client)
     }
 }

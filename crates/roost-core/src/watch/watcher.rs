@@ -168,7 +168,7 @@ impl Watcher {
             self.failures = self.failures.saturating_add(1);
         } else if !has_failed && self.shows_failure() {
             if self.is_retry_due(retries) {
-                retries.on_recovery(now, tenant);
+                retries.on_recovery(tenant);
             }
             retries.remove(client);
             self.failures = 0;

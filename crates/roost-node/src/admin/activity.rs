@@ -18,8 +18,7 @@ const MAX_HOT_OBJECTS: usize = 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub healthy: bool,
-    /// The site at the centre of the node's region. Empty from release 0.2.0.
-    #[serde(default)]
+    /// The site at the centre of the node's region.
     pub region: String,
     /// Each is a rate: so many a second.
     pub turns: f64,

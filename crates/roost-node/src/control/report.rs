@@ -16,8 +16,7 @@ use crate::net::connection::WireVersions;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub release: String,
-    /// `None` from a release before wire version 4.
-    pub wire: Option<WireVersions>,
+    pub wire: WireVersions,
     /// Of the app, as `--version` gives it.
     #[serde(default)]
     pub build: String,
@@ -62,7 +61,7 @@ pub struct NodeReport {
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
-    /// The kernel's, so it is the same for all nodes on one machine. `None` from release 0.2.0.
+    /// The kernel's, so it is the same for all nodes on one machine.
     pub boot_id: Option<String>,
 }
 
@@ -83,7 +82,7 @@ impl NodeReport {
             let effects = core.owners().effects(crate::clock::instant());
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
-                wire: Some(WireVersions::of_this_build(&config.map)),
+                wire: WireVersions::of_this_build(&config.map),
                 build: build.name.clone(),
                 build_lacks,
                 app_troubles,

@@ -35,7 +35,7 @@ pub enum Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutStatus {
     pub epoch: Epoch,
-    /// Always empty. The command of release 0.2.0 requires the member.
+    /// Always empty. The command of release 0.4.0 requires the member.
     planned: Vec<Epoch>,
     /// The cuts that can be read.
     pub kept: Vec<Epoch>,

@@ -129,12 +129,6 @@ impl ChannelAudit {
         }
     }
 
-    /// Such an answer does not say what it is worth.
-    pub fn on_answer_of_wire_6(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
-        self.clearance.iter_mut().for_each(|it| it.clear(peer));
-        self.compare(txn, peer, theirs);
-    }
-
     fn compare(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
         let Some(sent) = self.unanswered.remove(&peer) else { return };
         let ours =

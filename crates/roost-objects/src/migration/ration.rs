@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use roost_types::time::Instant;
+use roost_types::token_bucket::TokenBucket;
 
 /// Each moment that such a move takes is paid for by this many without one.
 const SLOWDOWN: u32 = 200;
@@ -20,13 +21,13 @@ const MAX_DEBT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Ration {
-    paid_at: Instant,
+    budget: TokenBucket,
 }
 
 impl Ration {
     /// Whether a move may begin now. If so, it is charged.
     pub fn admits(&mut self, now: Instant) -> bool {
-        let is_paid = self.paid_at <= now;
+        let is_paid = self.budget.is_full(now);
         if is_paid {
             self.charge(now, LEAST_COST);
         }
@@ -34,10 +35,10 @@ impl Ration {
     }
 
     pub fn charge(&mut self, now: Instant, cost: Duration) {
-        self.paid_at = self.paid_at.max(now) + cost * SLOWDOWN;
+        self.budget.charge(now, cost * SLOWDOWN);
     }
 
     pub fn is_overdrawn(&self, now: Instant) -> bool {
-        self.paid_at > now + MAX_DEBT
+        self.budget.debt(now) > MAX_DEBT
     }
 }

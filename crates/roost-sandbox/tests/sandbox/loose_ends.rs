@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sandbox::NoFetch;
 use roost_sdk::runtime::{Call, Classes, Completion, Effect, Invocation};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Caller, KeyRef, Timestamp, console, limits};
 use serde_json::Value;
 
-use crate::support::{bundle, load, sandbox};
+use crate::support::load;
 
 fn invoke(app: &App, class: &str, call: &Call) -> Completion {
     let caller = &Caller::Itself;

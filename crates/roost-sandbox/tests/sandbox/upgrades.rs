@@ -1,7 +1,7 @@
 //! Deploys, rollbacks and imports of apps whose history began before an upgrade, or in another cluster.
 
 use roost_client::Method;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::deployment::Cluster;
 

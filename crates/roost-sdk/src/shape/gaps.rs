@@ -388,3 +388,18 @@ impl Names {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_this_release_waits_for_the_upgrade_to_be_finished() {
+        let minor: u16 = env!("CARGO_PKG_VERSION_MINOR").parse().unwrap();
+        for is_upgrading in [true, false] {
+            let gaps = Gaps { is_upgrading, ..Gaps::default() };
+            let answers = [minor - 1, minor, minor + 1].map(|it| gaps.is_upgraded_to(0, it));
+            assert_eq!(answers, [true, !is_upgrading, false]);
+        }
+    }
+}

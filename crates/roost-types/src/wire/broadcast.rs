@@ -15,8 +15,7 @@ pub const LISTENING_LASTS: Duration = Duration::from_secs(5);
 pub struct Broadcast {
     pub object: ObjectKey,
     pub topic: String,
-    /// Of the code that made the events, which says who may hear them. An owner of 0.3 gives the latest
-    /// that it knows of.
+    /// Of the code that made the events, which says who may hear them.
     pub deploy: DeployNumber,
     pub leader: (ShardId, Term),
     /// Rises under each leader, which shows a repeat or a latecomer.
@@ -36,8 +35,7 @@ pub fn is_renewer(caller: &Caller) -> bool {
     matches!(caller, Caller::Server(name) if name == RENEWER)
 }
 
-/// Its JSON is what a topic's method answers to [`renewer`]. An owner of 0.3 gives the method's own
-/// result.
+/// Its JSON is what a topic's method answers to [`renewer`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LastBatch {
     pub leader: (ShardId, Term),

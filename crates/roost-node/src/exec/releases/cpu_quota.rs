@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_core::time::Instant;
+use roost_core::token_bucket::TokenBucket;
 use roost_core::turn::Turn;
 
 use crate::clock;
@@ -23,8 +24,7 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 pub struct CpuQuota {
     /// Of one core. Zero is no limit, and then nothing else here is touched.
     percent: AtomicU32,
-    /// When all that was used will have been earned back.
-    even_at: Mutex<Instant>,
+    budget: Mutex<TokenBucket>,
     put_off: Mutex<PutOff>,
     /// Effects pass one at a time, so that each is held to what those before it have used.
     effects: tokio::sync::Mutex<()>,
@@ -41,7 +41,7 @@ impl CpuQuota {
     pub fn set(&self, percent: Option<NonZeroU32>) {
         let percent = percent.map_or(0, NonZeroU32::get);
         if self.percent.swap(percent, Relaxed) != percent {
-            *self.even_at.lock() = Instant::default();
+            *self.budget.lock() = TokenBucket::default();
         }
     }
 
@@ -55,8 +55,7 @@ impl CpuQuota {
 
     pub fn charge(&self, cpu: Duration, now: Instant) {
         if let Some(earned_in) = (100 * cpu).checked_div(self.percent.load(Relaxed)) {
-            let mut even_at = self.even_at.lock();
-            *even_at = now.max(*even_at) + earned_in;
+            self.budget.lock().charge(now, earned_in);
         }
     }
 
@@ -95,7 +94,7 @@ impl CpuQuota {
     }
 
     fn wait_at(&self, now: Instant) -> Duration {
-        (*self.even_at.lock() - now).saturating_sub(BURST)
+        self.budget.lock().debt(now).saturating_sub(BURST)
     }
 }
 

@@ -4,12 +4,14 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use roost_client::Client;
+use roost_config::CONFIG_FILE;
 use serde_json::{Value, json};
 
 use super::{
     assert_all_was_understood, finish_upgrade, founded_by_last_release, last_release, roll_out,
 };
-use crate::harness::{Cluster, NYC, ROOST, Writers, read, until};
+use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
+use crate::upgrade::released_data::read_config;
 
 const TODAYS_SDK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript");
 
@@ -49,15 +51,18 @@ export default app({ classes: { bank: Bank, till: Till } });
 "#;
 
 async fn deploy(cluster: &Cluster, sdk: &str, edition: u8) {
+    deploy_source(cluster, sdk, &APP.replace("EDITION", &edition.to_string())).await;
+    until_runs(cluster, edition).await;
+}
+
+async fn deploy_source(cluster: &Cluster, sdk: &str, source: &str) {
     let folder = tempfile::tempdir().unwrap();
     for part in ["src", "node_modules"] {
         fs::create_dir(folder.path().join(part)).unwrap();
     }
     std::os::unix::fs::symlink(sdk, folder.path().join("node_modules/roost-sdk")).unwrap();
-    let source = APP.replace("EDITION", &edition.to_string());
     fs::write(folder.path().join("src/app.ts"), source).unwrap();
     cluster.roost(&["deploy", folder.path().to_str().unwrap()]).await.ok();
-    until_runs(cluster, edition).await;
 }
 
 async fn until_runs(cluster: &Cluster, edition: u8) {
@@ -112,4 +117,42 @@ async fn an_app_loses_nothing_on_the_way_forth_and_back() {
     assert_eq!(banked, sales * (sales + 1) / 2);
     writers.verify(&client).await;
     assert_all_was_understood(&cluster);
+}
+
+/// Beside nodes of 0.3.0, the last release recorded an app without the types of its tables' keys.
+#[tokio::test]
+#[ignore = "needs the last release's binary and SDK, which scripts/test builds"]
+async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
+    const HALL: &str = r#"
+        import { app, t, table, write } from "roost-sdk";
+        class Hall {
+          prices = table(t.string(), t.number());
+          put = write({ args: { price: t.PRICE() } }, (it) => this.prices.set("a", it.price));
+        }
+        export default app({ classes: { hall: Hall } });"#;
+
+    let (mut old, sdk) = (Cluster::empty(), format!("{}-sdk", last_release()));
+    old.binary = last_release();
+    old.init().await;
+    for folder in NYC.map(|name| old.dir().join(name)) {
+        let mut config = read_config(&folder);
+        config["map"]["wire_version"] = 6.into();
+        fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+    }
+    old.start(&NYC);
+    old.renew_token().await;
+    old.until_healthy(&NYC).await;
+    deploy_source(&old, &sdk, &HALL.replace("PRICE", "int")).await;
+    call(&old.client(NYC[0]), "hall", "h", "put", json!({"price": 5})).await;
+    old.roost(&["retire", "hall.put()"]).await.ok();
+    deploy_source(&old, &sdk, &HALL.replace("PRICE", "number")).await;
+    old.roost(&["finish-upgrade"]).await.ok();
+    old.roost(&["rollback"]).await.ok();
+    let file = old.dir().join("export").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+    assert!(!fs::read_to_string(&file).unwrap().contains("in its keys"));
+
+    let new = Cluster::production().await;
+    new.roost(&["import", &file]).await.ok();
+    assert_eq!(new.roost(&["inspect", "hall", "h", "--json"]).await.json()["exists"], true);
 }
