@@ -37,6 +37,8 @@ The others were rejected by argument. The stage is in the cluster's map, so the 
 
 **Held effects** wait in their objects, not in the node's queue, where they would hold up other tenants. Each is looked at every 5 s, and at most 1,000 a second on a node.
 
+**Which tenants are shut.** At first, those with objects in the file. But a tenant that was empty at the export may have taken payments since, so the header now names them all.
+
 **Files of one class** shut a tenant only if it is empty. Otherwise repairing one class would stop a live shop.
 
 **An unfinished upgrade** refuses every import. A node of 0.4.0 would neither stay shut nor mark a put-back.

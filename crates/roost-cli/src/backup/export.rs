@@ -157,7 +157,7 @@ async fn write(
     progress: Progress,
     sink: Sink,
 ) -> Result<()> {
-    let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
+    let missing = &cut.shards.missing;
     let only_tenant = filter.tenant.clone();
     let remote = &cut.shards.remote;
     let download = async |bundle: &Bundle| crate::apps::download(remote, bundle).await;
@@ -166,7 +166,9 @@ async fn write(
         cut,
         erased,
         shards: cut.shards.ids(),
-        export: RefCell::new(Export::new(cut.shards.ids(), filter).without(missing.shards.clone())),
+        export: RefCell::new(
+            Export::new(cut.shards.ids(), filter.clone()).without(missing.shards.clone()),
+        ),
     };
     reading.round(None).await?;
     reading.export.borrow_mut().next_round();
@@ -174,7 +176,7 @@ async fn write(
     let moved_there = reading.export.borrow().copied_to_missing().map(Into::into).collect();
     let partial = Partial { missing: missing.clone(), only_tenant, moved_there };
     let floor = reading.export.borrow().version_floor();
-    let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
+    let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, &filter);
     let mut header = if missing.is_empty() { header } else { header.marked(partial) };
     header.apps = apps;
     let began = header.began.clone();

@@ -74,10 +74,9 @@ pub async fn write(
     doubt_missing_files(reader, &config, &lost_stores, doubts).await?;
     doubt_torn_cut(reader, doubts);
     doubts.settle()?;
-    let (floor, only_class) = (cut.version_floor(), filter.class.clone());
     // An import tells files apart by their cuts, and two runs may have the same time.
     let name = Epoch(at.0 ^ (u64::from(reader.name_of(at).run.unwrap_or(0)) << 32));
-    let mut header = Header::of_cut(&config, name, at.timestamp(), floor, only_class);
+    let mut header = Header::of_cut(&config, name, at.timestamp(), cut.version_floor(), &filter);
     header.lacks_writes_until = lacks_writes_until.map(|it| it.to_string());
     let had_joined = |&shard: &ShardId| config.map.has_shard(shard) && config.is_in_use(shard);
     let missing = Outage::of(missing.into_iter().filter(had_joined).collect(), &config.map);

@@ -42,7 +42,7 @@ pub async fn write(
         crate::replay::replay(&config, owner.node, disk, Default::default())
     })??;
 
-    let mut header = Header::of_cut(&config, Epoch(0), Timestamp(0), Version(0), None);
+    let mut header = Header::of_cut(&config, Epoch(0), Timestamp(0), Version(0), &filter);
     header.apps = super::apps::shapes_alone(&config);
     let (output, written) = Output::begin(sink, header, Progress::new("Exported", None));
     let read = async {

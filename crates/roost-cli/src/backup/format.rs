@@ -1,7 +1,7 @@
 //! The export file: a header line, a line for each record, and a last line with a count and a
 //! checksum. A file that was cut short or damaged is refused by its line.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -9,9 +9,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use ring::digest::{self, SHA256};
 use roost_config::ClusterConfig;
+use roost_core::cluster::Restored;
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::Version;
-use roost_core::owner::backup::{Epoch, FileId};
+use roost_core::owner::backup::{Epoch, FileId, Filter};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::{MAX_RECORD_BYTES, Record};
 use roost_node::control::catalog::Name;
@@ -42,6 +43,10 @@ pub struct Header {
     /// From format 4 on.
     #[serde(default, skip_serializing_if = "ExportedApps::is_empty")]
     pub apps: ExportedApps,
+    /// Those that were exported, even with no object. Each has the time after which a restore loses what
+    /// its effects did, which is before the cut if an earlier restore has yet to be reconciled.
+    #[serde(default)]
+    pub tenants: BTreeMap<String, Timestamp>,
     /// The only class that was exported.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only_class: Option<String>,
@@ -71,8 +76,12 @@ impl Header {
         cut: Epoch,
         time: Timestamp,
         version_floor: Version,
-        only_class: Option<String>,
+        filter: &Filter,
     ) -> Self {
+        let since = |name| config.map.restored(name).and_then(Restored::since).unwrap_or(time);
+        let is_exported = |name: &&String| filter.tenant.as_ref().is_none_or(|it| it == *name);
+        let tenants = config.tenants.keys().filter(is_exported);
+        let tenants = tenants.map(|name| (name.clone(), since(name))).collect();
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
             // The last release must be able to import it for as long as it can return.
@@ -83,8 +92,9 @@ impl Header {
             version_floor,
             shapes: Some(config.shapes_in_use()),
             apps: ExportedApps::new(),
-            all_classes: only_class.is_none(),
-            only_class,
+            tenants,
+            all_classes: filter.class.is_none(),
+            only_class: filter.class.clone(),
             partial: None,
             lacks_writes_until: None,
         }

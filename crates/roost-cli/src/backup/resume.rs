@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// The tenant to open [default: the only one that is shut]
+    /// The tenant to open [default: all that are shut, if they come from one export]
     #[arg(long, value_name = "NAME")]
     tenant: Option<String>,
     /// Open an app that has effects and no `after_restore`, as `--accept repeats` does
@@ -44,18 +44,22 @@ fn parse_object(json: &str) -> Result<Map<String, Value>, serde_json::Error> {
 }
 
 pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
-    let mut remote = Remote::connect_agreed(args.target).await?;
-    let Some(tenant) = choose_tenant(&remote, args.tenant)? else {
+    let mut remote = Remote::connect_agreed(args.target.clone()).await?;
+    let tenants = choose_tenants(&remote, &args)?;
+    if tenants.is_empty() {
         return output::print(&"No tenant is shut.\n");
+    }
+    for tenant in tenants {
+        resume(&mut remote, tenant, &args, doubts).await?;
+    }
+    Ok(())
+}
+
+async fn resume(remote: &mut Remote, tenant: String, args: &Args, doubts: &Doubts) -> Result<()> {
+    let Some(stage) = remote.config.map.restored(&tenant) else {
+        return output::print(&format_args!("The tenant `{tenant}` is open.\n"));
     };
-    let stage = remote.config.map.restored(&tenant);
-    let since = match stage {
-        None => return output::print(&format_args!("The tenant `{tenant}` is open.\n")),
-        Some(stage @ Restored::Rehearsal) => {
-            bail!("nothing was changed. {}", stage.advice(&tenant))
-        }
-        Some(Restored::Shut { since } | Restored::Reconciling { since }) => since,
-    };
+    let since = stage.since().with_context(|| stage.advice(&tenant))?;
     let unfinished = remote.config.unfinished_imports_into(&tenant);
     for ImportedFile { began, .. } in &unfinished {
         let reason = format!(
@@ -67,7 +71,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     let plan: Plan = ask(&client, "/v1/admin/reconciling/plan", &tenant).await?;
     for name in args.args.keys() {
         let is_taken = plan.hooks.iter().any(|hook| hook.arguments.contains(name));
-        ensure!(is_taken, "nothing was changed: no `after_restore` has the argument {name:?}");
+        ensure!(is_taken, "no `after_restore` of `{tenant}` has the argument {name:?}");
     }
     if !plan.unreconciled_effects.is_empty() && !args.accept_repeats {
         let (effects, since) = (plan.unreconciled_effects.join(", "), output::date(since));
@@ -83,29 +87,36 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         let outcome = ImportOutcome::Abandoned;
         remote.propose(ConfigChange::EndImport { file: file.id, outcome }).await?;
     }
-    if stage == Some(Restored::Shut { since }) {
-        set_stage(&mut remote, &tenant, Some(Restored::Reconciling { since })).await?;
+    if stage == (Restored::Shut { since }) {
+        set_stage(remote, &tenant, Some(Restored::Reconciling { since })).await?;
     }
     for hook in plan.hooks {
         reconcile(&client, &tenant, hook, since, &args.args).await.with_context(|| {
             format!("`{tenant}` runs its effects, but stays shut until `roost resume` succeeds")
         })?;
     }
-    set_stage(&mut remote, &tenant, None).await?;
+    set_stage(remote, &tenant, None).await?;
     output::print(&format_args!("The tenant `{tenant}` is open.\n"))
 }
 
-fn choose_tenant(remote: &Remote, named: Option<String>) -> Result<Option<String>> {
-    if let Some(tenant) = named {
-        return remote.config.require_tenant(&tenant).map(|()| Some(tenant));
+/// The operator's word is about one old cluster, and arguments are for one tenant's app.
+fn choose_tenants(remote: &Remote, args: &Args) -> Result<Vec<String>> {
+    if let Some(tenant) = &args.tenant {
+        return remote.config.require_tenant(tenant).map(|()| vec![tenant.clone()]);
     }
     let mut restored = Vec::from_iter(remote.config.restored_tenants());
     if restored.iter().any(|&(_, stage)| stage != Restored::Rehearsal) {
         restored.retain(|&(_, stage)| stage != Restored::Rehearsal);
     }
-    let names = Vec::from_iter(restored.into_iter().map(|(tenant, _)| tenant));
-    ensure!(names.len() <= 1, "name one of these tenants with `--tenant`: {}", names.join(", "));
-    Ok(names.first().map(|&it| it.into()))
+    let (names, stages): (Vec<_>, Vec<_>) =
+        restored.into_iter().map(|(name, stage)| (name.to_owned(), stage)).unzip();
+    let are_of_one_export = stages.iter().all(|&it| it.since() == stages[0].since());
+    ensure!(
+        names.len() <= 1 || are_of_one_export && args.args.is_empty(),
+        "name one of these tenants with `--tenant`: {}",
+        names.join(", ")
+    );
+    Ok(names)
 }
 
 pub async fn set_stage(remote: &mut Remote, tenant: &str, stage: Option<Restored>) -> Result<()> {

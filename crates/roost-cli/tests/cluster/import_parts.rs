@@ -38,10 +38,7 @@ async fn each_file_of_one_time_is_imported_and_none_finishes_another() {
     for file in [&acme, &logs, &registers] {
         new.roost(&["import", file]).await.ok();
     }
-    assert!(new.roost(&["resume"]).await.error().contains("acme, default"));
-    for tenant in ["acme", "default"] {
-        new.roost(&["resume", "--tenant", tenant]).await.ok();
-    }
+    new.resume().await;
     assert_eq!(get(&of_acme, "r").await, "acme's");
     assert_eq!(get(&client, "r").await, "default's");
     assert_eq!(read::<Value>(&client, "log", "l", "read").await, json!([1]));

@@ -131,3 +131,28 @@ async fn a_shop_that_has_taken_cards_stays_shut_in_a_cluster_with_no_payment_ser
     new.roost(&["resume", "--args", r#"{"accept": ["unlisted"]}"#]).await.ok();
     assert!(get(&new.strict_client("nyc1-0"), "r").await.is_null());
 }
+
+#[tokio::test]
+async fn a_tenant_with_no_object_is_shut_too_and_an_export_of_a_shut_one_keeps_its_time() {
+    let (old, first, second) =
+        tokio::join!(Cluster::production(), Cluster::production(), Cluster::production());
+    for cluster in [&old, &first, &second] {
+        cluster.roost(&["tenant", "set", "acme"]).await.ok();
+    }
+    put(&old.client("nyc1-0"), "r", "exported").await;
+    let file = old.dir().join("file").display().to_string();
+    for (from, to) in [(&old, &first), (&first, &second)] {
+        from.roost(&["export", &file]).await.ok();
+        to.roost(&["import", &file]).await.ok();
+    }
+    let restored = second.status().await["restored"].take();
+    assert_eq!(restored, first.status().await["restored"]);
+    assert_eq!(restored["acme"]["stage"], "shut");
+
+    let for_one = second.roost(&["resume", "--args", r#"{"accept": ["unsure"]}"#]).await.error();
+    assert!(for_one.contains("acme, default"), "{for_one}");
+    second.resume().await;
+    assert_eq!(second.status().await["restored"], json!({}));
+    first.roost(&["resume", "--tenant", "acme"]).await.ok();
+    assert_serves_nothing(&first.strict_client("nyc1-0")).await;
+}

@@ -21,6 +21,14 @@ pub enum Restored {
 }
 
 impl Restored {
+    /// `None` for a rehearsal, which never reconciles.
+    pub fn since(self) -> Option<Timestamp> {
+        match self {
+            Self::Shut { since } | Self::Reconciling { since } => Some(since),
+            Self::Rehearsal => None,
+        }
+    }
+
     /// What it means, and what an operator should do.
     pub fn advice(self, tenant: &str) -> String {
         let resume = format!("`roost resume --tenant {tenant}`");
