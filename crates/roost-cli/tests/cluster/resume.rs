@@ -3,7 +3,7 @@
 use roost_client::{Client, Error, Method, Protocol};
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, call, get, put, until};
+use crate::harness::{Cluster, NYC, call, get, put, read, until};
 
 /// A fresh cluster, and the path of a file with one register.
 async fn cluster_and_file() -> (Cluster, String) {
@@ -155,4 +155,21 @@ async fn a_tenant_with_no_object_is_shut_too_and_an_export_of_a_shut_one_keeps_i
     assert_eq!(second.status().await["restored"], json!({}));
     first.roost(&["resume", "--tenant", "acme"]).await.ok();
     assert_serves_nothing(&first.strict_client("nyc1-0")).await;
+}
+
+/// Release 0.4.0 wrote the file in a shop that it had restored, whose payment server was down.
+#[tokio::test]
+async fn the_orders_that_the_last_release_was_holding_go_on_and_charge_nothing() {
+    const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/held-orders-of-0.4.0.jsonl");
+    let cluster = Cluster::production().await;
+    cluster.roost(&["import", FILE]).await.ok();
+    cluster.resume().await;
+    let client = cluster.client("nyc1-0");
+    for order in ["ann~1", "bob~1"] {
+        until("the order has given up", async || {
+            let status: Value = read(&client, "checkout", order, "status").await;
+            (status == json!({"stage": "refunding", "reason": "not_held"})).then_some(())
+        })
+        .await;
+    }
 }
