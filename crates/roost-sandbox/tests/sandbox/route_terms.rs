@@ -30,7 +30,7 @@ async fn twice(client: &Client, how: &str) -> [Result<u64, String>; 2] {
 async fn a_write_that_ignores_the_key_is_counted_during_the_upgrade_and_refused_after_it() {
     let cluster = Cluster::start_upgrading().await;
     cluster.deploy(APP, &[]).await.unwrap();
-    let client = &cluster.clients[0];
+    let client = &cluster.client;
     assert_eq!(twice(client, "heedless").await, [Ok(1), Ok(2)]);
     let metrics = client.request_bytes(Method::GET, "/metrics", &()).await.unwrap();
     assert!(String::from_utf8_lossy(&metrics).contains("\nroost_unkeyed_route_writes_total 2\n"));
