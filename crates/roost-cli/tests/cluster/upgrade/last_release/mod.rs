@@ -151,7 +151,9 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     let (by_last, by_this) = tokio::join!(founded_by_last_release(), Cluster::production());
     for restored in [&by_last, &by_this] {
         restored.roost(&["import", &export]).await.ok();
-        restored.resume().await;
+    }
+    by_this.resume().await;
+    for restored in [&by_last, &by_this] {
         assert_sold(restored, 2).await;
     }
 }
