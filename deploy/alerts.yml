@@ -166,10 +166,23 @@ groups:
 
       # Errors that a handler returns are often passing, and RoostTenantCodeFails covers them.
       - alert: RoostWorkIsStuck
-        expr: sum by (cause) (roost_failed_work{cause!="errored"}) > 0
+        expr: sum by (cause) (roost_failed_work{cause!~"errored|closing"}) > 0
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Work waits for a fix ({{ $labels.cause }}); run `roost failed list`" }
+
+      - alert: RoostObjectStaysClosing
+        expr: sum(roost_failed_work{cause="closing"}) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "An object is past its deadline and answers no call; run `roost failed list`" }
+
+      # Refused sends stay until they are discarded, and 50,000 in one object hold up their senders.
+      - alert: RoostRefusalsPileUp
+        expr: sum(roost_failed_work{cause="errored"}) > 1000
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Much refused work is kept; run `roost failed list`" }
 
       # Every node lacks something from the start of a rolling deploy until its own turn.
       - alert: RoostBuildIsBehind

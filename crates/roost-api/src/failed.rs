@@ -16,11 +16,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const MAX_ERROR_BYTES: usize = 1024;
 
-/// A program may be refused as a matter of course, so such sends must not pile up. One is kept for
-/// this long, and only by an object that has less failed work than [`MAX_REFUSED_SENDS`].
-const REFUSED_SEND_LIFETIME: Duration = Duration::from_hours(7 * 24);
-pub const MAX_REFUSED_SENDS: usize = 100;
-
 /// When work is due that only an operator starts again.
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -44,12 +39,16 @@ pub enum Cause {
     /// The handler of a timer, a callback, an effect or a message with no callback returned an error.
     Errored,
     /// An effect has used up its attempts, and has no callback to tell. Or a callback has returned an
-    /// error on an object that is [`Contents::Empty`].
+    /// error on an object that has no data.
     Exhausted,
+    /// Its object is past a deadline, which waits for unfinished work. This is the deadline, or a
+    /// message that came after it. From wire version 8 on.
+    Closing,
 }
 
 impl Cause {
-    pub const ALL: [Self; 4] = [Self::Unsupported, Self::Crashed, Self::Errored, Self::Exhausted];
+    pub const ALL: [Self; 5] =
+        [Self::Unsupported, Self::Crashed, Self::Errored, Self::Exhausted, Self::Closing];
 
     pub fn of(failure: &Failure) -> Self {
         match failure {
@@ -61,26 +60,10 @@ impl Cause {
         }
     }
 
-    /// Whether the work keeps its object from expiring. Exhausted work outlasts that.
-    pub fn defers_expiry(self) -> bool {
-        self != Self::Exhausted
-    }
-
     /// Whether a deploy is the likely cure, so that a new owner tries the work at once.
     pub fn blames_the_build(self) -> bool {
         matches!(self, Self::Unsupported | Self::Crashed)
     }
-}
-
-/// What the object of a piece of work stores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Contents {
-    Data,
-    /// Nothing, though it may be in use, as one that only passes work on is.
-    Empty,
-    /// Its data was deleted, and no call has started anything on it since. So a refusal most likely
-    /// means that, and to keep the work would keep a part of what was deleted.
-    Deleted,
 }
 
 /// The failed tries of one piece of work. A cluster stores it.
@@ -105,40 +88,26 @@ impl History {
         Self { since, tries: tries.saturating_add(1), errors, cause, error }
     }
 
-    /// When to try again, or `None` if the last failure was the last try.
-    /// This may find the work exhausted.
-    pub fn next_try(
-        &mut self,
-        kind: Kind,
-        contents: Contents,
-        now: Timestamp,
-    ) -> Option<Timestamp> {
+    /// When to try again, unless that is for an operator to say. This may find the work exhausted.
+    pub fn next_try(&mut self, kind: Kind, has_data: bool, now: Timestamp) -> Timestamp {
         match (kind, self.cause) {
-            (Kind::Message, Cause::Errored) | (_, Cause::Exhausted) => None,
-            (Kind::Callback, Cause::Errored) if contents == Contents::Deleted => None,
-            // It may have refused because its object was deleted long ago, and must not then act on the next of that id.
-            (Kind::Callback, Cause::Errored) if contents == Contents::Empty => {
+            (Kind::Message, Cause::Errored) | (_, Cause::Exhausted) => NEVER,
+            // It may have refused because its object was deleted, and must not then act on the next of that id.
+            (Kind::Callback, Cause::Errored) if !has_data => {
                 self.cause = Cause::Exhausted;
-                Some(NEVER)
+                NEVER
             }
             // The tries under a bad build must not slow the work down once that is fixed.
-            (_, Cause::Errored) => Some(now + backoff(self.errors)),
-            _ => Some(now + backoff(self.tries)),
+            (_, Cause::Errored) => now + backoff(self.errors),
+            _ => now + backoff(self.tries),
         }
     }
 
     /// Such a message is kept only so that an operator can see it and retry it. It holds up no other
-    /// and no expiry, and when it comes due it is dropped.
+    /// and no deadline.
     pub fn is_of_refused_send(&self, kind: Kind) -> bool {
         (kind, self.cause) == (Kind::Message, Cause::Errored)
     }
-}
-
-/// Until when to keep a refused message that has no callback. `others` counts its receiver's other
-/// failed work.
-pub fn keep_refused_send(contents: Contents, others: usize, now: Timestamp) -> Option<Timestamp> {
-    (contents != Contents::Deleted && others < MAX_REFUSED_SENDS)
-        .then(|| now + REFUSED_SEND_LIFETIME)
 }
 
 /// As much of an error as is kept for an operator to see.

@@ -28,8 +28,11 @@ impl Owner<'_> {
             state.send_slot(txn, stray);
         }
         self.review_held_mail();
-        while let Some(key) = self.tasks().next_rested() {
-            self.with_object(&key, |_, object| object.is_resting = false);
+        while let Some((key, pause)) = self.tasks().next_resting() {
+            self.with_object(&key, |owner, object| owner.tasks().review_rest(object, pause));
+        }
+        while let Some(key) = self.tasks().next_closing() {
+            self.with_object(&key, |_, it| it.closing.iter_mut().for_each(|it| it.check_again()));
         }
         while let Some(key) = self.tasks().next_listing() {
             self.with_object(&key, |owner, object| owner.tasks().list_work_for_newer_build(object))

@@ -90,7 +90,7 @@ pub use self::stored_json::stored_json;
 use self::tasks::EffectPlaces;
 pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
-    FailedReport, RunNews, objects_with_failed_work,
+    FailedReport, MAX_REFUSED_SENDS, MAX_UNFINISHED_OUTPUTS, RunNews, objects_with_failed_work,
 };
 pub use self::turns::OwnerTicket;
 pub use self::txn::{EffectRun, OwnerOutputs};

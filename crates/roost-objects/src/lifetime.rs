@@ -12,7 +12,7 @@ use super::dedup::expire_keys;
 use super::leader::Owner;
 use super::migration::set_confinement;
 use super::object::Object;
-use super::rows::{DATA_PREFIX, DELETED_ROW, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
+use super::rows::{DATA_PREFIX, DELAY_ROW, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
 use super::turns::ChainStart;
 
 impl Owner<'_> {
@@ -22,10 +22,10 @@ impl Owner<'_> {
         if is_due(object.retires_at()) {
             return self.migrations().retire(object);
         }
-        if is_due(object.expires_at()) && self.tasks().has_work_that_defers_expiry(object) {
-            // The work might have put the expiry off, had it run in time.
-            object.renew(object.time(wall));
-        } else if is_due(object.expires_at()) {
+        if is_due(object.expires_at()) {
+            if !self.tasks().may_erase(object, None) {
+                return;
+            }
             self.apply(
                 object,
                 Changes { delete: true, ..Changes::default() },
@@ -39,17 +39,17 @@ impl Owner<'_> {
         self.save(object, Patch::default());
     }
 
-    /// Removes the tenant's rows, the timers, the refused sends and the pin and confinement.
+    /// Removes the tenant's rows, the timers, the pin and the confinement.
     pub fn erase(&mut self, object: &mut Object) {
         discard_import(&mut self.txn, object);
         discard_staged_rows(&mut self.tasks(), object);
         self.migrations().abort_transfer(&object.key);
         self.tasks().cancel_all_timers(object);
-        self.tasks().drop_refused_sends(object);
-        let mut erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);
-        if object.header.schema.is_some() {
-            erased = erased.with(DELETED_ROW.into(), &());
-        }
+        let erased = Patch::clearing(DATA_PREFIX)
+            .remove(FAILED_EFFECTS_ROW)
+            .remove(LIVES_ROW)
+            .remove(DELAY_ROW);
+        object.delay = None;
         self.txn.write(&object.space, erased);
         if !object.header.confined_to.is_empty() {
             self.state.attempts.forget_in_time(self.txn.cx.now.instant, &object.key);

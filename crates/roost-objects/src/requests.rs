@@ -104,6 +104,10 @@ impl Owner<'_> {
             self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             return None;
         }
+        if object.closing.is_some() && !Bug::OpenWhileClosing.is_planted() {
+            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+            return None;
+        }
         // The gateway's build took it for a read, so it has no record under its key, and may be repeated.
         if !request.operation.writes() && object.has_write(&self.txn, &call.method) {
             self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));

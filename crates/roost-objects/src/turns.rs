@@ -20,9 +20,7 @@ use super::object::{
     Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
 };
 use super::requests::Serving;
-use super::rows::{
-    DELETED_ROW, Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows,
-};
+use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -143,6 +141,9 @@ impl Owner<'_> {
         if object.header.is_being_replaced() {
             self.continue_replacement(object);
             return None;
+        }
+        if object.has_closed_or_reopened(wall) {
+            self.tasks().end_closing(object);
         }
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
@@ -311,6 +312,10 @@ impl Owner<'_> {
                 Ok(done) => done,
                 Err(failure) => return self.tasks().on_task_failed(object, due, failure),
             };
+        if changes.delete && due.task.is_timer() && !self.tasks().may_erase(object, Some(due.id)) {
+            return; // It keeps its place, and runs again.
+        }
+        self.tasks().note_steps(object, &due, time, &changes);
         if let Task::Message { from, .. } = &due.task {
             self.tasks().slow_sender_of_effects(object, from, &changes);
         } else if due.task.is_timer() {
@@ -357,7 +362,7 @@ impl Owner<'_> {
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);
-        let clears = delete && (object.is_kept() || !self.tasks().refused_sends(object).is_empty());
+        let clears = delete && object.is_kept();
         if !(fills || edits || sends || clears) {
             return None;
         }
@@ -371,11 +376,6 @@ impl Owner<'_> {
         }
         if delete {
             self.erase(object);
-        } else if was_empty
-            && matches!(origin, ChainStart::New(_))
-            && self.tasks().is_marked_deleted(object)
-        {
-            self.txn.remove(&object.space, DELETED_ROW.into());
         }
         if fills || object.header.schema.is_some() {
             object.header.schema = object.code.schema();

@@ -17,7 +17,7 @@ use roost_sdk::guest::{encode_output, panic_message, to_json};
 use roost_sdk::runtime::Call;
 use roost_sdk::testing::{
     Attendance, FailedWork, Listener, StartedCall, StartedEffect, StartedRequest, World,
-    require_valid_id,
+    problem_of, require_valid_id,
 };
 use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
@@ -156,7 +156,7 @@ pub fn serve(input: impl BufRead, mut output: impl Write) -> io::Result<()> {
         let answer = catch_unwind(run).unwrap_or_else(|panic| Err(panic_message(&*panic).into()));
         crate::globals::pass_lines_to_log();
         let answer = answer.map_err(|error| match error.downcast::<Failure>() {
-            Ok(failure) => json!(Problem::from(*failure)),
+            Ok(failure) => json!(problem_of(*failure)),
             Err(error) => match error.downcast::<Problem>() {
                 Ok(problem) => json!(problem),
                 Err(error) => json!({"detail": error.to_string()}),

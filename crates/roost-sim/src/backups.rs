@@ -7,7 +7,7 @@ use roost_core::ids::{ClusterId, ObjectKey, ShardId, Version};
 use roost_core::io::Input;
 use roost_core::owner::backup::{
     CutAnswer, CutStatus, Doubt, Epoch, Export, Exported, FileId, Filter, Inventory, ObjectPage,
-    Order, PageNumber, Query, first_life_row, floor_for_restore,
+    OpenAsks, Order, PageNumber, Query, first_life_row, floor_for_restore,
 };
 use roost_core::request::{Operation, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_core::time::Timestamp;
@@ -221,6 +221,11 @@ impl Sim {
         let floor = floor_for_restore(known, backup.time, self.true_time()).expect("a floor");
         self.order(Order::RaiseFloor(floor), &mut idle);
 
+        let mut asks = OpenAsks::default();
+        for (object, pages) in &backup.objects {
+            pages.iter().flat_map(|it| &it.rows).for_each(|(row, it)| asks.add(object, row, it));
+        }
+
         // No object starts its work until all have begun.
         let (first, mut endings) = (PageNumber { run: self.dice.u64(..), index: 0 }, Vec::new());
         for (object, pages) in &backup.objects {
@@ -230,6 +235,7 @@ impl Sim {
                 if page.first && page.schema.is_some() {
                     page.rows.insert(0, first_life_row(backup.cluster));
                 }
+                page.rows.extend(asks.rows_of(object).filter(|_| page.first));
                 number = number.next();
                 self.import_page(backup.id, object, page, this).is_ok()
             });

@@ -25,11 +25,13 @@ mod clients;
 mod clock;
 mod cpu;
 mod cue;
+mod deadlines;
 pub mod decoders;
 mod departures;
 mod deploys;
 pub mod diarist;
 mod dice;
+mod errand;
 mod event_queue;
 mod faults;
 mod finish;
@@ -79,7 +81,9 @@ pub use audit::{Task, diarist_key};
 pub use backups::{Backup, Meanwhile};
 pub use cpu::{CpuCosts, Work};
 pub use cue::Cue;
+pub use deadlines::run_deadlines;
 pub use dice::{Dice, Seed, ms, poisson_gap, secs, us};
+pub use errand::{ERRAND_LIFETIME, Errand, ErrandStep, Fate, WITNESS, Witness};
 pub use faults::Hazards;
 pub use flaws::Flaw;
 pub use flood::Flood;
@@ -243,7 +247,11 @@ impl Sim {
             now,
             events: event_queue::EventQueue::new(),
             classes: Arc::new(
-                larkspur::app().with_class::<diarist::Diarist>().with_class::<account::Account>(),
+                larkspur::app()
+                    .with_class::<diarist::Diarist>()
+                    .with_class::<account::Account>()
+                    .with_class::<Errand>()
+                    .with_class::<Witness>(),
             ),
             lifespans: None,
             lifespans_set: Default::default(),

@@ -292,6 +292,13 @@ impl Sim {
         self.plan_wake(id);
     }
 
+    /// Until the nodes agree on a class's span, a shard lets only what it has written itself expire.
+    pub(crate) fn agree_on_lifespan(&mut self, class: &str) {
+        self.lifespans = Some(Lifespans::of(self.classes.class(class).into_iter()));
+        self.machines.iter_mut().for_each(|it| it.lifespans.clone_from(&self.lifespans));
+        self.announce_deploy();
+    }
+
     /// Tells the nodes if all have the same spans, which real ones learn from the ledger.
     fn announce_deploy(&mut self) {
         let Some(spans) = self.lifespans.clone() else {

@@ -12,6 +12,7 @@ use crate::Sim;
 use crate::ask::{Ask, Object, plain_request};
 use crate::audit::{Task, diarist_key};
 use crate::calls::{read, read_all, write};
+use crate::deadlines::Errands;
 use crate::dice::{Dice, ms, us};
 use crate::on_call::OnCall;
 use crate::transfers::Transfers;
@@ -82,6 +83,7 @@ pub struct Traffic {
     watches: Vec<ClientId>,
     on_call: OnCall,
     pub(crate) transfers: Option<Transfers>,
+    pub(crate) errands: Option<Errands>,
 }
 
 impl Traffic {
@@ -98,6 +100,7 @@ impl Traffic {
             watches: Vec::new(),
             on_call: OnCall::default(),
             transfers: None,
+            errands: None,
         }
     }
 
@@ -208,6 +211,7 @@ impl Traffic {
 
     fn act(&mut self, sim: &mut Sim) {
         self.transfers.iter_mut().for_each(|transfers| transfers.act(sim));
+        self.errands.iter_mut().for_each(|errands| errands.act(sim));
         if self.mix.reviews > 0.0 && sim.dice.chance(self.mix.reviews) {
             let diarist = diarist_key(sim.dice.pick(&DIARISTS));
             self.on_call.act(sim, diarist);

@@ -116,6 +116,14 @@ pub enum Bug {
     UnmeasuredOutage,
     /// A node takes the time of an operator's order, whatever its wall clocks show.
     UncheckedTimeOrder,
+    /// A deadline erases an object that awaits an effect's result.
+    ErasedWhileOwed,
+    /// An object keeps no record of its asks.
+    ForgottenAsks,
+    /// A deadline passes the timers that a late turn has set.
+    ForgottenSteps,
+    /// An object serves calls and new messages while its deadline waits.
+    OpenWhileClosing,
 }
 
 #[cfg(debug_assertions)]

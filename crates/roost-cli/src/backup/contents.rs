@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_core::owner::backup::FileId;
+use roost_core::owner::backup::{FileId, OpenAsks};
 use roost_node::admin::backup::Record;
 use roost_node::control::catalog::Name;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -14,6 +14,7 @@ pub struct Contents {
     pub classes: BTreeSet<String>,
     pub tenant_classes: BTreeSet<(String, String)>,
     pub has_work: bool,
+    pub open_asks: OpenAsks,
     /// The sum of the digests of the objects' names, which does not depend on their order.
     names: u128,
     first_confined: BTreeMap<Confinement, Record>,
@@ -29,6 +30,7 @@ enum Confinement {
 impl Contents {
     pub fn add(&mut self, mut record: Record) {
         self.has_work = self.has_work || record.has_work();
+        record.add_asks_to(&mut self.open_asks);
         if !record.page.first {
             return;
         }

@@ -11,8 +11,8 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, ObjectKey, SiteId};
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::{
-    Exported, FileId, ObjectPage, PageNumber, WorkFilter, first_life_row, is_key, is_work,
-    with_short_errors,
+    Exported, FileId, ObjectPage, OpenAsks, PageNumber, WorkFilter, first_life_row, is_key,
+    is_work, with_short_errors,
 };
 use roost_core::request::{Operation, Placement, ReplacementStep, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
@@ -23,6 +23,8 @@ use super::cuts::Packed;
 use crate::control::catalog::{Name, inspect};
 use crate::control::{Control, own_request};
 use crate::reply::{Problem, Response, json};
+
+const ASKS_PER_PAGE: usize = 512;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;
@@ -98,6 +100,33 @@ impl Record {
 
     pub fn has_work(&self) -> bool {
         self.has_row(is_work)
+    }
+
+    pub fn add_asks_to(&self, asks: &mut OpenAsks) {
+        let Ok(object) = self.name.key() else { return };
+        for (row, value) in &self.page.rows {
+            if let Some(row) = STANDARD.decode(row).ok().filter(|row| OpenAsks::may_be_in(row))
+                && let Ok(value) = STANDARD.decode(value)
+            {
+                asks.add(&object, &row, &value.into());
+            }
+        }
+    }
+
+    /// The record, and after an object's last the pages that say which answers it awaits.
+    pub fn with_asks(self, asks: &OpenAsks) -> Vec<Self> {
+        let object = self.name.key().ok().filter(|_| self.page.last);
+        let rows = object.iter().flat_map(|object| asks.rows_of(object));
+        let rows =
+            Vec::from_iter(rows.map(|(row, it)| (STANDARD.encode(row), STANDARD.encode(it))));
+        let mut records = vec![self];
+        for rows in rows.chunks(ASKS_PER_PAGE) {
+            let before = records.last_mut().expect("there is a first");
+            let mut next = before.clone();
+            (before.page.last, next.page.first, next.page.rows) = (false, false, rows.to_vec());
+            records.push(next);
+        }
+        records
     }
 
     /// Leaves the object's data and idempotency records, and perhaps its timers.

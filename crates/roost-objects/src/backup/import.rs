@@ -4,6 +4,7 @@
 //! An object is made of all the pages of one run, each once, whatever else arrives between them.
 
 use bytes::Bytes;
+use roost_api::closing::Delay;
 use roost_api::limits;
 use roost_api::limits::RESTORE_GAP;
 use roost_api::runtime::Failure;
@@ -21,11 +22,11 @@ use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::lives::{self, Lives};
 use crate::rows::{
-    AWAITED, AnswerPromise, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header,
-    IMPORT_ROW, KEY, LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage, PROMISE,
-    PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
+    ASKED, AWAITED, AnswerPromise, DATA_PREFIX, DELAY_ROW, EFFECT, FAILED, FAILED_EFFECTS_ROW,
+    FileId, Header, IMPORT_ROW, KEY, LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage,
+    PROMISE, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
 };
-use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
+use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row, receiver_of_ask};
 use crate::txn::Txn;
 
 /// Above any that a turn can write, and far below what the store can hold.
@@ -95,7 +96,9 @@ pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         KEY => holds::<KeyRecord<Timestamp>>(value),
         UNSENT => holds::<MailItem>(value),
         AWAITED if row.starts_with(PROMISE) => holds::<AnswerPromise>(value),
-        AWAITED => value.is_empty(),
+        AWAITED => value.len() <= 1,
+        ASKED => receiver_of_ask(row).is_some() && holds::<Timestamp>(value),
+        DELAY_ROW => row == DELAY_ROW && holds::<Delay>(value),
         LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<LastWriteRow>(value),
         LIVES_ROW => row == LIVES_ROW && holds::<Lives>(value),
         _ => false,
@@ -250,7 +253,7 @@ pub(crate) fn discard_import(txn: &mut Txn<'_>, object: &mut Object) {
     let mut receipts = settled_receipts(txn, object);
     let taken: Option<PageNumber> = txn.read(&object.space, IMPORT_ROW);
     receipts.extend(taken.map(|taken| lapsed_receipt(taken.run)));
-    let mut cleared: Vec<_> = PORTABLE.into_iter().map(Bytes::from_static).collect();
+    let mut cleared: Vec<_> = PORTABLE.into_iter().chain([ASKED]).map(Bytes::from_static).collect();
     let header = &mut object.header;
     for id in Vec::from_iter(header.keys.open_ids()) {
         header.keys.remove(id);

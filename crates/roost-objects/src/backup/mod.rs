@@ -16,6 +16,7 @@ mod export;
 mod floor;
 mod import;
 mod listing;
+mod open_asks;
 mod orders;
 mod partial;
 mod reading;
@@ -36,6 +37,7 @@ pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::{floor_for_restore, is_from_the_future, wait_for_restore};
 pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_claim};
 pub use self::listing::{KeyPage, registered, resident};
+pub use self::open_asks::OpenAsks;
 pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
 pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};
@@ -53,13 +55,13 @@ pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::lives::first_life_row;
 use crate::rows::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
-    LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
+    AWAITED, DATA_PREFIX, DELAY_ROW, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION,
+    LAST_WRITE_ROW, LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
 };
 pub use crate::rows::{FileId, LogPoint, Shipping, StoreSites};
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
-pub const PORTABLE: [&[u8]; 10] = [
+pub const PORTABLE: [&[u8]; 11] = [
     DATA_PREFIX,
     TASK,
     TIMER,
@@ -70,6 +72,7 @@ pub const PORTABLE: [&[u8]; 10] = [
     FAILED,
     LAST_WRITE_ROW,
     LIVES_ROW,
+    DELAY_ROW,
 ];
 
 /// A page stops with the row that reaches this.

@@ -6,7 +6,7 @@ use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};
 
-use crate::rows::Lineage;
+use crate::rows::{Lineage, LineageStep};
 
 /// What the channel carries from shard to shard until it finds its object.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +53,15 @@ impl MailItem {
             None => Self::Message(message, lineage),
             Some(trace) => Self::TracedMessage(message, lineage, trace),
         }
+    }
+
+    /// `None` unless it is an ask.
+    pub fn lineage_of_reply_to_it(&self) -> Option<Lineage> {
+        let (Self::Message(message, lineage) | Self::TracedMessage(message, lineage, _)) = self
+        else {
+            return None;
+        };
+        message.reply.is_some().then(|| lineage.then(LineageStep::Reply))
     }
 
     pub fn is_reply(&self) -> bool {

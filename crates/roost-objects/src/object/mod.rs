@@ -8,6 +8,7 @@ mod call_share;
 mod chains;
 mod class;
 mod clock_survey;
+mod closing;
 mod leap;
 mod lifespans;
 mod mail_queue;
@@ -22,6 +23,7 @@ mod table;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::closing::Delay;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Location, Operation};
@@ -31,6 +33,7 @@ pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
 use self::chains::Chains;
 pub use self::class::ObjectCode;
+pub use self::closing::{AwaitedStep, Closing, ClosingPhase, TaskSearch};
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
@@ -95,6 +98,10 @@ pub struct Object {
     pub running: bool,
     /// Its timers have made more work than can be handled, so its alarms do not wake it for now.
     pub is_resting: bool,
+    /// A deadline is due, and waits for its unfinished work.
+    pub closing: Option<Box<Closing>>,
+    /// If a turn has been delayed under this instance.
+    pub delay: Option<Box<Delay>>,
     /// Where it waits for a turn.
     queued: Option<RunQueue>,
     /// The last of its tasks that somebody waits for: a message, an effect or its result.
@@ -133,16 +140,37 @@ impl Object {
         !self.header.importing && self.code.can_read(self.header.schema)
     }
 
+    /// The first in its queue, but for deadlines that wait.
+    pub fn next_task(&self) -> Option<TaskId> {
+        match self.closing.as_ref().map(|it| it.phase) {
+            Some(ClosingPhase::Waiting { next_task }) => next_task,
+            _ => self.header.next_task,
+        }
+    }
+
     pub fn has_due_task(&self, wall: Timestamp) -> bool {
-        self.can_run() && self.is_first_task_due(wall)
+        self.can_run() && self.next_task().is_some_and(|task| task.due <= self.time(wall))
+    }
+
+    fn is_waiting_to_close(&self) -> bool {
+        self.closing.as_ref().is_some_and(|it| it.is_waiting())
+    }
+
+    /// Whether the task is a timer whose turn has been put off, and is not to run again yet.
+    pub fn is_waiting_deadline(&self, task: TaskId) -> bool {
+        self.closing.as_ref().is_some_and(|it| it.is_waiting() && it.timers.contains(&task))
+    }
+
+    /// Whether it was closing, and has no deadline that is due any more.
+    pub fn has_closed_or_reopened(&self, wall: Timestamp) -> bool {
+        let is_due = |timer: &TaskId| timer.due <= self.time(wall);
+        self.closing.as_ref().is_some_and(|it| !it.timers.first().is_some_and(is_due))
+            && self.expires_at().is_none_or(|at| at > wall)
     }
 
     pub fn has_due_task_for_newer_build(&self, wall: Timestamp) -> bool {
-        !self.can_run() && !self.header.importing && self.is_first_task_due(wall)
-    }
-
-    fn is_first_task_due(&self, wall: Timestamp) -> bool {
-        self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
+        let is_due = |task: TaskId| task.due <= self.time(wall);
+        !self.can_run() && !self.header.importing && self.header.next_task.is_some_and(is_due)
     }
 
     pub fn alarm_has_rung(&self, wall: Timestamp) -> bool {
@@ -150,7 +178,7 @@ impl Object {
     }
 
     pub fn has_chores(&self, wall: Timestamp) -> bool {
-        self.alarm_has_rung(wall) || self.has_urgent_chores(wall)
+        !self.is_waiting_to_close() && (self.alarm_has_rung(wall) || self.has_urgent_chores(wall))
     }
 
     /// Those that change what a call would see.
@@ -161,7 +189,9 @@ impl Object {
 
     fn has_expired(&self, wall: Timestamp) -> bool {
         let is_certain = matches!(self.rollout, Rollout::Complete { .. }) && self.can_run();
-        (is_certain || self.alarm_has_rung(wall)) && self.expires_at().is_some_and(|at| at <= wall)
+        (is_certain || self.alarm_has_rung(wall))
+            && !self.is_waiting_to_close()
+            && self.expires_at().is_some_and(|at| at <= wall)
     }
 
     /// Whether it expired before its first task was due, so that the task must not see its data.
@@ -175,7 +205,7 @@ impl Object {
     }
 
     /// Makes its expiry count from `time`.
-    pub fn renew(&mut self, time: Timestamp) {
+    fn renew(&mut self, time: Timestamp) {
         self.header.time = self.header.time.max(time);
         self.last_write.at = self.header.time;
     }
@@ -219,6 +249,7 @@ impl Object {
             None if self.has_due_task(wall) && self.awaited_task.is_some() => {
                 Some(RunQueue::Foreground)
             }
+            None if self.has_closed_or_reopened(wall) => Some(RunQueue::Foreground),
             None if self.is_resting => None,
             None => (self.has_due_task(wall) || self.has_chores(wall)).then_some(RunQueue::Alarms),
         }

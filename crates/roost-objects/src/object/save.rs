@@ -56,6 +56,9 @@ pub fn save_with(
     assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
     let was_reserved = end_reservation(txn, object);
     alarms.arm(txn, object);
+    if let Some(closing) = &mut object.closing {
+        closing.check_again();
+    }
     let may_expire = object.may_expire();
     txn.write_with(&object.space, |rows| {
         write(rows);

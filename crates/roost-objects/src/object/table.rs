@@ -123,6 +123,8 @@ impl Objects {
             waiting: FairQueue::default(),
             running: false,
             is_resting: false,
+            closing: None,
+            delay: None,
             queued: None,
             awaited_task: None,
             timers_since: None,
@@ -180,6 +182,7 @@ impl Objects {
                 || object.waiting.has_deferred()
                 || object.queued.is_some()
                 || object.is_resting
+                || object.closing.is_some()
                 || object.rate.idle_for(now) < allowed
             {
                 self.checks.push_back((now, instance));

@@ -85,8 +85,14 @@ pub const LAST_WRITE_ROW: &[u8] = b"u";
 /// The names of an imported object's last few lives: see `lives`.
 pub const LIVES_ROW: &[u8] = b"n";
 
-/// The object's data was deleted, and no request has changed it since. From disk format 6 on.
-pub const DELETED_ROW: &[u8] = b"g";
+/// Receiver, a zero and the name of a reply's lineage: an ask that has yet to be answered. Earlier
+/// releases carry it along unread.
+pub const ASKED: &[u8] = b"b";
+
+/// The last turns that may have set timers late: see `steps`. From disk format 7 on.
+pub const DELAY_ROW: &[u8] = b"c";
+
+// Release 0.4.0 marks a deleted object with the row `g`, so that name is taken.
 
 /// The other rows are a copy that is still arriving.
 pub const STAGING_ROW: &[u8] = b"s";

@@ -91,7 +91,7 @@ impl Lineage {
         self
     }
 
-    pub(super) fn name(self) -> [u8; 16] {
+    pub(crate) fn name(self) -> [u8; 16] {
         self.name
     }
 

@@ -154,13 +154,6 @@ impl Addressing {
         self.bytes > BYTES_FOR_MISSING || self.is_full()
     }
 
-    /// Whether so much mail waits that more may be refused, and some of it is for one of these that
-    /// has not just been found. A busy, distant receiver always has some on its way.
-    pub fn is_crowded_by(&self, receivers: &[ObjectKey], now: Instant) -> bool {
-        let is_sought = |to| self.receivers.contains_key(to) && !self.was_just_found(to, now);
-        self.is_crowded() && receivers.iter().any(is_sought)
-    }
-
     fn was_just_found(&self, object: &ObjectKey, now: Instant) -> bool {
         self.found.get(object).is_some_and(|&at| now - at < FOUND_FOR)
     }
@@ -517,20 +510,4 @@ fn shards_to_search(map: &ClusterMap, here: SiteId, to: &ObjectKey, step: usize)
     let sites = [here].into_iter().chain(map.site(here).nearest.iter().copied());
     let sites = sites.skip(step * SITES_PER_ROUND).take(SITES_PER_ROUND);
     sites.filter_map(|site| map.home_shard(site, to)).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn mail_for_a_receiver_that_has_just_been_found_keeps_no_timer_resting() {
-        let (now, hall) = (Instant::default(), [ObjectKey::new("t", "hall", "h").unwrap()]);
-        let mut addressing = Addressing { bytes: MAX_BYTES, ..Addressing::new(Term(1), now) };
-        addressing.receivers.insert(hall[0].clone(), WaitingMail::default());
-        assert!(addressing.is_crowded_by(&hall, now));
-        addressing.note_found(&hall[0], now);
-        assert!(!addressing.is_crowded_by(&hall, now));
-        assert!(addressing.is_crowded_by(&hall, now + FOUND_FOR));
-    }
 }

@@ -12,7 +12,7 @@ use super::{MailRoom, Tasks};
 use crate::object::Object;
 
 /// In unsent messages and pieces of failed work together.
-const BACKLOG_FOR_REQUESTS: u64 = 100_000;
+pub(super) const BACKLOG_FOR_REQUESTS: u64 = 100_000;
 
 /// Requests alone never bring an object this far, so they cannot make a ring of objects wait for
 /// each other.

@@ -4,10 +4,9 @@
 //! holds one batch for each sender at most. The sender's replies go on (`passing`).
 
 use bytes::Bytes;
-use roost_api::failed::Cause;
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
-use roost_types::trace;
+use roost_types::{codec, trace};
 
 use super::Tasks;
 use super::failed::{BEHIND, BLOCKER};
@@ -16,6 +15,11 @@ use crate::object::Object;
 use crate::rows::{Lineage, OWED, PatchExt, RowsExt, TaskId, row};
 
 pub type BlockedMessage = (TaskId, Task, Lineage);
+
+/// `None` unless the exported row is one.
+pub fn blocked_message_in(row: &[u8], value: &[u8]) -> Option<BlockedMessage> {
+    row.starts_with(BEHIND).then(|| codec::decode(value).ok())?
+}
 
 fn owed_row(sender: &ObjectKey) -> Bytes {
     row(&[OWED, sender.as_bytes()])
@@ -36,19 +40,6 @@ impl Tasks<'_, '_> {
         if self.txn.read::<()>(&object.space, &owed_row(sender)).is_some() {
             self.report_held_up(object, sender);
         }
-    }
-
-    fn has_failed_message(&self, object: &Object) -> bool {
-        self.failed_counts(&object.key).total() > 0
-            && !self.txn.space(&object.space).under(BLOCKER, None, 1).is_empty()
-    }
-
-    /// Failed work that may yet succeed keeps its object alive. Operators can list and discard it.
-    pub fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
-        let counts = self.failed_counts(&object.key);
-        let deferring = Cause::ALL.into_iter().filter(|cause| cause.defers_expiry());
-        let count = deferring.map(|cause| counts.of(cause)).fold(0, u64::saturating_add);
-        count > self.refused_sends(object).len() as u64 || self.has_failed_message(object)
     }
 
     /// Takes the task out of the task queue if it may not pass a failed message. Says whether it

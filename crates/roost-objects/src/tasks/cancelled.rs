@@ -99,15 +99,13 @@ impl Tasks<'_, '_> {
         is_cancelled
     }
 
-    /// Drops a cancelled timer or a refused send, or takes a step of a sweep, if that is the object's
+    /// Drops a cancelled timer, or takes a step of a sweep, if that is the object's
     /// first task. It need not be due. Returns the most tasks that this can have dropped.
     pub fn drop_first_if_cancelled(&mut self, object: &mut Object) -> Option<usize> {
         let id = object.header.next_task?;
         let (task, _) = self.task(object, id)?;
         if !task.is_sweep() {
-            let is_dropped =
-                self.drop_if_cancelled(object, id, &task) || self.drop_if_set_aside(object, id);
-            return is_dropped.then_some(1);
+            return self.drop_if_cancelled(object, id, &task).then_some(1);
         }
         self.unschedule(object, id);
         self.sweep_cancelled_timers(object, id);

@@ -27,6 +27,12 @@ pub fn doubtful_row(sender: &ObjectKey, item: &MailItem) -> Bytes {
     row(&[DOUBTFUL, &xxh3_128(&codec::encode(&(sender, item))).to_be_bytes()])
 }
 
+impl FailedWork {
+    pub(super) fn is_doubtful(&self) -> bool {
+        self.history.error == WHY
+    }
+}
+
 impl Tasks<'_, '_> {
     /// Removes the item's mark, and says whether it had one.
     pub(super) fn take_doubt(

@@ -68,6 +68,8 @@ pub struct EffectPlaces {
     waiting: usize,
     /// How many of those each tenant has, by its hash. None has zero.
     by_tenant: Map<u64, usize>,
+    /// How many effects of each object run or wait, by its hash. None has zero.
+    by_object: Map<u64, usize>,
     /// For each shard that could start an effect now, since when its first has waited.
     first_waits: BTreeMap<ShardId, Instant>,
     /// How many [`PlaceClaim`]s there are.
@@ -193,21 +195,23 @@ impl EffectPlaces {
         self.is_backlog_full() && self.by_tenant.get(&tenant_of(object)).is_some_and(has_share)
     }
 
-    /// By half, which requests alone never bring about, so they cannot hold timers up.
-    pub fn is_backlog_overgrown(&self) -> bool {
-        self.waiting >= self.backlog() * 3 / 2
+    pub fn is_queue_full(&self) -> bool {
+        self.waiting >= MAX_QUEUED
     }
 
-    pub fn is_backlog_near_twice_its_limit(&self) -> bool {
-        self.waiting >= self.backlog() * 7 / 4
+    /// How many of the object's effects run or wait.
+    pub fn count_of(&self, object: &ObjectKey) -> usize {
+        self.by_object.get(&object.stable_hash()).copied().unwrap_or_default()
     }
 
     pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
         let (lapses, name) = (times_out + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
         let place = Place { run, name, tenant: tenant_of(&effect.0), lapses };
         self.counts.add(&place);
-        if let Some(earlier) = self.taken.insert(effect, place) {
-            self.counts.remove(&earlier);
+        let object = effect.0.stable_hash();
+        match self.taken.insert(effect, place) {
+            Some(earlier) => self.counts.remove(&earlier),
+            None => *self.by_object.entry(object).or_default() += 1,
         }
         self.first_lapse = Some(self.first_lapse.map_or(lapses, |first| first.min(lapses)));
     }
@@ -223,14 +227,16 @@ impl EffectPlaces {
             && let Some(place) = self.taken.remove(effect)
         {
             self.counts.remove(&place);
+            count_down(&mut self.by_object, effect.0.stable_hash());
         }
     }
 
     /// Frees the places of runs that the driver has dropped.
     pub fn free_lapsed(&mut self, now: Instant) {
         if self.first_lapse.is_some_and(|at| at <= now) {
-            for (_, place) in self.taken.extract_if(|_, place| place.lapses <= now) {
+            for ((object, _), place) in self.taken.extract_if(|_, place| place.lapses <= now) {
                 self.counts.remove(&place);
+                count_down(&mut self.by_object, object.stable_hash());
             }
             self.first_lapse = self.taken.values().map(|place| place.lapses).min();
         }
@@ -265,6 +271,7 @@ impl EffectPlaces {
             assert_eq!(counts.values().sum::<usize>(), self.taken.len());
         }
         assert_eq!(self.waiting, self.by_tenant.values().sum::<usize>());
+        assert_eq!(self.waiting + self.taken.len(), self.by_object.values().sum::<usize>());
         assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
     }
 
@@ -274,6 +281,7 @@ impl EffectPlaces {
         }
         self.waiting -= 1;
         count_down(&mut self.by_tenant, tenant_of(object));
+        count_down(&mut self.by_object, object.stable_hash());
     }
 }
 
@@ -291,9 +299,10 @@ impl EffectQueue {
     pub fn push(&mut self, places: &mut EffectPlaces, now: Instant, id: EffectId, task: TaskId) {
         if let Some(known) = self.tasks.get_mut(&id) {
             *known = task;
-        } else if places.waiting < MAX_QUEUED {
+        } else if !places.is_queue_full() {
             places.waiting += 1;
             *places.by_tenant.entry(tenant_of(&id.0)).or_default() += 1;
+            *places.by_object.entry(id.0.stable_hash()).or_default() += 1;
             self.order.push_back((now, id.clone()));
             self.tasks.insert(id, task);
         }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_api::failed::{Cause, Contents, Kind, NEVER, backoff, kept_error};
+use roost_api::failed::{Cause, Kind, NEVER, backoff, kept_error};
 use roost_api::runtime::{Effect, Failure, Rows};
 use roost_storage::Patch;
 use roost_types::ids::LogIndex;
@@ -224,7 +224,7 @@ impl Tasks<'_, '_> {
             history.cause = Cause::Exhausted;
         }
         let now = object.time(self.txn.cx.now.wall);
-        let wait = history.next_try(Kind::Effect, Contents::Data, now).unwrap_or(NEVER).since(now);
+        let wait = history.next_try(Kind::Effect, true, now).since(now);
         self.unschedule(object, record.task);
         record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
         record.last_error = Some(history.error.clone());

@@ -6,7 +6,7 @@
 //! wherever it goes.
 
 use bytes::Bytes;
-use roost_api::failed::{Contents, History, Kind};
+use roost_api::failed::{Cause, History, Kind};
 use roost_api::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::background::{Job, OBJECT_COST, SLICE};
@@ -19,8 +19,8 @@ use super::Tasks;
 use super::blocked::BlockedMessage;
 use super::failed_index::FailedCounts;
 use super::queue::Task;
-use crate::object::{Life, Object};
-use crate::rows::{DELETED_ROW, PatchExt, RowsExt, TaskId, decode, number, row};
+use crate::object::Object;
+use crate::rows::{PatchExt, RowsExt, TaskId, decode, number, row};
 
 // An object's rows under `layout::FAILED`, by prefix. This is part of the disk format.
 
@@ -87,18 +87,9 @@ impl Tasks<'_, '_> {
         History::after(earlier, failure, object.time(self.txn.cx.now.wall))
     }
 
-    pub(super) fn contents(&self, object: &Object) -> Contents {
-        if object.header.schema.is_some() {
-            Contents::Data
-        } else if self.is_marked_deleted(object) {
-            Contents::Deleted
-        } else {
-            Contents::Empty
-        }
-    }
-
-    pub fn is_marked_deleted(&self, object: &Object) -> bool {
-        object.life == Life::Here && self.txn.read::<()>(&object.space, DELETED_ROW).is_some()
+    /// Before any failure moved it.
+    pub(super) fn first_due(&self, object: &Object, task: TaskId) -> Timestamp {
+        self.failed_work(object, task.serial).map_or(task.due, |it| it.not_before)
     }
 
     /// Adds or replaces the record.
@@ -138,7 +129,8 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// Makes due the failed work that another build may be able to run, for ids above `after`.
+    /// Makes due the failed work that another build may be able to run, and the messages that were held
+    /// while the object was closing, for ids above `after`.
     pub(super) fn review_failed(&mut self, object: &mut Object, after: u64) {
         let (records, mut last) = (self.failed_after(object, after, REVIEWED_AT_ONCE), after);
         let mut has_more = records.len() == REVIEWED_AT_ONCE;
@@ -153,7 +145,12 @@ impl Tasks<'_, '_> {
                 has_more = true;
                 break;
             }
-            if work.history.cause.blames_the_build() {
+            let cause = work.history.cause;
+            if work.lists_deadline() {
+                if object.closing.as_ref().is_none_or(|it| it.listed != Some(id)) {
+                    self.forget_failed(object, id); // An earlier owner listed it.
+                }
+            } else if cause.blames_the_build() || cause == Cause::Closing {
                 self.make_due(object, id, work);
             }
             last = id;

@@ -10,8 +10,8 @@ use roost_types::background::{Job, OBJECT_COST};
 use roost_types::codec;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Tasks;
 use super::failed::COUNTS_ROW;
@@ -22,8 +22,33 @@ use crate::rows::{FAILING_OBJECTS, PatchExt, RowsExt, decode};
 const WOKEN_AT_ONCE: usize = 16;
 
 /// Pieces of failed work, by [`Cause`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct FailedCounts([u64; Cause::ALL.len()]);
+
+/// Release 0.4.0 writes no count for [`Cause::Closing`], and passes over ours.
+impl<'de> Deserialize<'de> for FailedCounts {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(Cause::ALL.len(), Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for FailedCounts {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a count for each cause")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut counts: A) -> Result<Self, A::Error> {
+        for cause in Cause::ALL {
+            self.0[cause as usize] = match counts.next_element() {
+                Err(_) if cause == Cause::Closing => 0,
+                count => count?.ok_or_else(|| A::Error::custom("a count is missing"))?,
+            };
+        }
+        Ok(self)
+    }
+}
 
 impl FailedCounts {
     pub fn of(self, cause: Cause) -> u64 {
@@ -177,5 +202,18 @@ impl Tasks<'_, '_> {
             let now = object.time(self.txn.cx.now.wall);
             self.schedule(object, now, &Task::ReviewFailed { after: 0 }, None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_pass_between_this_release_and_one_with_four_causes() {
+        let counts = FailedCounts([1, 2, 300, 4, 0]);
+        assert_eq!(decode::<FailedCounts>(&codec::encode(&[1_u64, 2, 300, 4])), counts);
+        assert_eq!(decode::<[u64; 4]>(&codec::encode(&counts)), [1, 2, 300, 4]);
+        assert!(codec::decode::<FailedCounts>(&[1, 2, 3]).is_err());
     }
 }

@@ -113,7 +113,11 @@ impl Tasks<'_, '_> {
     }
 
     fn discard_failed(&mut self, object: &mut Object, id: u64) -> Result<(), Failure> {
-        let FailedWork { kind, name, task, not_before, .. } = self.require_failed(object, id)?;
+        let work = self.require_failed(object, id)?;
+        if work.lists_deadline() {
+            self.stop_waiting_for_answers(object);
+        }
+        let FailedWork { kind, name, task, not_before, .. } = work;
         tracing::warn!(object = ?object.key, id, %kind, name, "failed work was discarded");
         if let Some(record) = self.effect(object, id) {
             let runs_until = Some(not_before).filter(|&it| it > object.time(self.txn.cx.now.wall));

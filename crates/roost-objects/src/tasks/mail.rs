@@ -17,7 +17,7 @@ use crate::rows::{AWAITED, Lineage, LineageStep, PatchExt, RowsExt, UNSENT, deco
 
 pub(super) const BATCH_BYTES: usize = 64 << 10;
 
-fn awaited_row(receiver: &ObjectKey) -> Bytes {
+pub(super) fn awaited_row(receiver: &ObjectKey) -> Bytes {
     row(&[AWAITED, receiver.as_bytes()])
 }
 
@@ -59,6 +59,7 @@ impl Tasks<'_, '_> {
     }
 
     fn send_item(&mut self, object: &mut Object, to: &ObjectKey, item: MailItem) {
+        self.record_if_ask(object, to, &item);
         if self.awaits(object, to) {
             let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
             object.header.unsent += 1;
@@ -68,7 +69,8 @@ impl Tasks<'_, '_> {
             }
         } else {
             object.header.awaited += 1;
-            self.txn.write(&object.space, Patch::default().with(awaited_row(to), &()));
+            let mark = self.awaited_mark();
+            self.txn.write(&object.space, Patch::default().put(awaited_row(to), mark));
             self.dispatch(to, MailContents::Batch(self.sender(object), vec![item]));
         }
     }
@@ -89,7 +91,10 @@ impl Tasks<'_, '_> {
             patch = patch.remove(awaited_row(to));
         } else {
             object.header.unsent -= rows.len() as u32;
-            let items = rows.iter().map(|(_, item)| decode(item)).collect();
+            let items: Vec<_> = rows.iter().map(|(_, item)| decode(item)).collect();
+            if self.may_have_unrecorded_asks(object, to) {
+                items.iter().for_each(|item| self.record_if_ask(object, to, item));
+            }
             self.dispatch(to, MailContents::Batch(self.sender(object), items));
             patch.rows.extend(rows.into_iter().map(|(row, _)| (row, None)));
         }
@@ -167,6 +172,8 @@ impl Tasks<'_, '_> {
             }
             if matches!(task, Task::Message { .. }) {
                 object.mail.on_arrival();
+            } else if let Some(reply) = lineage {
+                self.on_answered(object, &sender.object, reply);
             }
         }
         self.slow_sender_if_swamped(object, sender.shard);

@@ -1,12 +1,14 @@
 //! The work that an object does without being called: timers, messages and effects.
 //!
 //! Each piece is a task in the object's durable `queue`, and takes effect once. One that fails is
-//! kept, and tried again (`failed`).
+//! kept, and tried again (`failed`). No deadline erases an object that has some left (`closing`).
 
 mod addressing;
+mod asks;
 mod backlog;
 mod blocked;
 mod cancelled;
+mod closing;
 mod doubtful;
 mod effect_queue;
 mod effects;
@@ -25,7 +27,9 @@ mod resting;
 mod run_news;
 mod search;
 mod spinning;
+mod steps;
 mod swamped;
+mod unfinished;
 
 use parking_lot::Mutex;
 use roost_raft::Leader;
@@ -35,8 +39,11 @@ use roost_types::time::Instant;
 
 use self::addressing::Addressing;
 pub use self::addressing::MailRoom;
+pub use self::asks::{asked_row, receiver_of_ask};
+pub use self::blocked::blocked_message_in;
 use self::cancelled::TimerSweeps;
 pub use self::cancelled::is_cancelled_timer;
+use self::closing::ClosingReviews;
 pub use self::doubtful::doubtful_row;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
@@ -51,6 +58,8 @@ use self::held_mail::MailReview;
 pub use self::mail::unsent_prefix;
 use self::newer_schema::WorkListings;
 pub use self::queue::{DueTask, Task, decode_task};
+pub use self::refused_sends::MAX_REFUSED_SENDS;
+pub use self::resting::MAX_UNFINISHED_OUTPUTS;
 use self::resting::TimerRests;
 pub use self::run_news::RunNews;
 use self::swamped::Swamped;
@@ -68,6 +77,7 @@ pub struct TaskState {
     held_mail: MailReview,
     pub swamped: Swamped,
     rests: TimerRests,
+    closings: ClosingReviews,
     sweeps: TimerSweeps,
     listings: WorkListings,
 }
@@ -81,6 +91,7 @@ impl TaskState {
             held_mail: MailReview::due(now),
             swamped: Swamped::default(),
             rests: TimerRests::default(),
+            closings: ClosingReviews::default(),
             sweeps: TimerSweeps::default(),
             listings: WorkListings::default(),
         }
@@ -101,6 +112,7 @@ impl TaskState {
             self.failed.wake_at(),
             self.addressing.search_at(),
             self.rests.wake_at(),
+            self.closings.wake_at(),
             self.listings.wake_at(),
         ];
         reviews.into_iter().flatten().min()

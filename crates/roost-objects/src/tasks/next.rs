@@ -47,7 +47,7 @@ impl Tasks<'_, '_> {
             let (task, lineage) = self.task(object, id).expect("a task that is named exists");
             (id, task, lineage)
         };
-        let first = read(object, object.header.next_task?);
+        let first = read(object, object.next_task()?);
         if !first.1.is_message_or_callback() {
             return Some(first);
         }
@@ -57,7 +57,9 @@ impl Tasks<'_, '_> {
             return None;
         }
         // One that is due after the expiry rings only if what came before puts that off.
-        let ahead = (object.precedence.ahead().find(|&id| !self.is_runaway(object, id)))
+        let can_run =
+            |&id: &TaskId| !self.is_runaway(object, id) && !object.is_waiting_deadline(id);
+        let ahead = (object.precedence.ahead().find(can_run))
             .filter(|&id| id.due <= object.time(wall) && !object.expired_before(id, wall));
         Some(ahead.map_or(first, |id| read(object, id)))
     }

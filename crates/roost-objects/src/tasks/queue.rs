@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_api::failed::{Kind, keep_refused_send};
+use roost_api::failed::{Kind, NEVER};
 use roost_api::runtime::{Call, Caller, Failure, Message, Rows, Timer};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
@@ -65,6 +65,11 @@ impl Task {
 
     pub fn is_timer(&self) -> bool {
         matches!(self, Self::Own { timer: Some(_), .. })
+    }
+
+    /// Whether it is a message with no callback.
+    pub fn is_send(&self) -> bool {
+        matches!(self, Self::Message { message, .. } if message.reply.is_none())
     }
 
     pub fn is_message_or_callback(&self) -> bool {
@@ -188,6 +193,9 @@ impl Tasks<'_, '_> {
         object.awaited_task.take_if(|awaited| *awaited == id);
         object.chains.on_removed(id);
         object.precedence.on_removed(id);
+        if let Some(closing) = &mut object.closing {
+            closing.on_removed(id);
+        }
         if object.header.next_task == Some(id) {
             let next = self.txn.space(&object.space).under(TASK, Some(&id.row()), 1);
             object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
@@ -228,7 +236,7 @@ impl Tasks<'_, '_> {
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
         let (id, task, lineage) = self.next_task(object)?;
         if matches!(task, Task::Message { .. }) {
-            if self.drop_if_set_aside(object, id) {
+            if self.keep_if_set_aside(object, id) {
                 self.save(object, Patch::default());
                 return None;
             }
@@ -236,6 +244,7 @@ impl Tasks<'_, '_> {
         }
         if self.drop_if_cancelled(object, id, &task)
             || self.queue_if_blocked(object, id, &task, lineage)
+            || self.hold_if_closing(object, id, &task, lineage)
         {
             self.save(object, Patch::default());
             return None;
@@ -298,6 +307,7 @@ impl Tasks<'_, '_> {
         failure: Failure,
     ) {
         let _span = lineage.trace.map(|it| it.span().entered());
+        let failure = self.unless_refusals_are_full(object, (id, &task), failure);
         match self.plan_next_try(object, id, &mut task, &failure) {
             Some(next) => {
                 self.remove_task(object, id);
@@ -320,7 +330,7 @@ impl Tasks<'_, '_> {
         failure: &Failure,
     ) -> Option<TaskId> {
         let mut history = self.history_after(object, id.serial, failure);
-        let is_send = matches!(task, Task::Message { message, .. } if message.reply.is_none());
+        let is_send = task.is_send();
         let (kind, call, from) = match task {
             Task::Own { timer, call, failures, last_failure } => {
                 self.txn.cx.counters.timer_failures += 1;
@@ -330,21 +340,20 @@ impl Tasks<'_, '_> {
             Task::Message { from, message } => (Kind::Message, &message.call, Some(&*from)),
             _ => unreachable!("no other task runs a handler"),
         };
-        let not_before = self.failed_work(object, id.serial).map_or(id.due, |it| it.not_before);
+        let not_before = self.first_due(object, id);
         let now = object.time(self.txn.cx.now.wall).max(not_before);
         if now.since(id.due) > SUSPICIOUSLY_LATE {
             // As `schedule_after` does.
             object.header.time = now;
         }
-        let contents = self.contents(object);
-        let due = match history.next_try(kind, contents, now) {
-            None if is_send => {
-                // An earlier try may have failed in a way that holds its sender up.
-                self.forget_failed(object, id.serial);
-                keep_refused_send(contents, self.failed_counts(&object.key).total() as usize, now)?
+        let due = history.next_try(kind, object.header.schema.is_some(), now);
+        if (kind, due) == (Kind::Message, NEVER) {
+            if !is_send {
+                return None; // Its callback hears the refusal.
             }
-            due => due?,
-        };
+            // An earlier try may have failed in a way that holds its sender up.
+            self.forget_failed(object, id.serial);
+        }
         let (name, from, next) = (call.method.clone(), from.cloned(), TaskId { due, ..id });
         let work = FailedWork { kind, name, from, not_before, task: next, history };
         self.keep_failed(object, id.serial, &work);

@@ -1,26 +1,28 @@
 //! Keeps a message that was refused, and that has no callback to hear of it.
 //!
-//! It is listed as failed work for a time, and runs again only if an operator retries it. In every
-//! other way its object behaves as if it had ended.
+//! It is listed as failed work until an operator retries or discards it, whatever becomes of its object.
+//! In every other way the object behaves as if it had ended.
 
-use roost_api::failed::MAX_REFUSED_SENDS;
+use roost_api::failed::{Cause, NEVER};
+use roost_api::runtime::Failure;
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
+use super::backlog::BACKLOG_FOR_REQUESTS;
 use super::failed::FailedWork;
+use super::queue::Task;
 use crate::object::Object;
 use crate::rows::TaskId;
 
-/// Each had fewer than [`MAX_REFUSED_SENDS`] records before it when it was kept. Older work that fails
-/// later can push one beyond this, which then waits for its time.
-const RECORDS_SEARCHED: usize = 2 * MAX_REFUSED_SENDS;
+/// Well short of the backlog at which the receiver's own requests would be refused.
+pub const MAX_REFUSED_SENDS: u64 = BACKLOG_FOR_REQUESTS / 2;
 
 impl FailedWork {
     pub(super) fn is_refused_send(&self) -> bool {
         self.history.is_of_refused_send(self.kind)
     }
 
-    /// Whether its task only drops it. A retry clears the count of errors.
+    /// Whether it waits for an operator. A retry clears the count of errors.
     pub(super) fn is_set_aside(&self) -> bool {
         self.is_refused_send() && self.history.errors > 0
     }
@@ -32,25 +34,32 @@ impl FailedWork {
 }
 
 impl Tasks<'_, '_> {
-    pub fn refused_sends(&self, object: &Object) -> Vec<TaskId> {
-        if self.failed_counts(&object.key).total() == 0 {
-            return Vec::new();
+    /// A refusal that there is no room for becomes a failure that holds its sender up.
+    pub(super) fn unless_refusals_are_full(
+        &self,
+        object: &Object,
+        (id, task): (TaskId, &Task),
+        failure: Failure,
+    ) -> Failure {
+        let is_full = task.is_send()
+            && failure.refusal().is_some()
+            && self.failed_counts(&object.key).of(Cause::Errored) >= MAX_REFUSED_SENDS
+            && !self.failed_work(object, id.serial).is_some_and(|it| it.is_refused_send());
+        match is_full {
+            true => Failure::TooLarge(format!(
+                "its object keeps {MAX_REFUSED_SENDS} refused sends, and refused it too: {failure}"
+            )),
+            false => failure,
         }
-        let records = self.failed_after(object, 0, RECORDS_SEARCHED).into_iter();
-        records.filter(|(_, work)| work.is_refused_send()).map(|(_, work)| work.task).collect()
     }
 
-    pub fn drop_refused_sends(&mut self, object: &mut Object) {
-        self.refused_sends(object).into_iter().for_each(|task| self.unschedule(object, task));
-    }
-
-    /// Says whether it did.
-    pub(super) fn drop_if_set_aside(&mut self, object: &mut Object, task: TaskId) -> bool {
-        let is_set_aside =
-            self.failed_work(object, task.serial).is_some_and(|it| it.is_set_aside());
-        if is_set_aside {
-            self.unschedule(object, task);
+    /// Release 0.4.0 made a refused send due after a week, to drop it. Says whether this was one.
+    pub(super) fn keep_if_set_aside(&mut self, object: &mut Object, task: TaskId) -> bool {
+        let work = self.failed_work(object, task.serial).filter(FailedWork::is_set_aside);
+        let Some(work) = work else { return false };
+        if let Some(task) = self.reschedule(object, task, NEVER) {
+            self.keep_failed(object, task.serial, &FailedWork { task, ..work });
         }
-        is_set_aside
+        true
     }
 }

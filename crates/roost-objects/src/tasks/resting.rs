@@ -1,6 +1,6 @@
 //! Slows timers that make effects or messages faster than those can be handled.
 //!
-//! An object whose timers keep adding to such a backlog *rests*: neither its alarms nor its own effects and
+//! An object *rests* while too many of its own are unfinished: neither its alarms nor its own effects and
 //! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
 //! timer, and no caller waits for the backlog. A new leader finds the object by its alarm, so no rest is stored.
 
@@ -11,82 +11,54 @@ use roost_api::runtime::Changes;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
-use super::swamped::receivers_of;
-use super::{MailRoom, Task, Tasks};
+use super::{Task, Tasks};
 use crate::object::Object;
-use crate::rows::{Lineage, TaskId};
+use crate::rows::{EFFECT, Lineage, RowsExt, TaskId};
 
-const REVIEWED_EVERY: Duration = Duration::from_secs(1);
+/// Messages that have yet to be handled, and effects that run or wait for a place.
+pub const MAX_UNFINISHED_OUTPUTS: usize = 4096;
+
 /// Receivers that are merely new answer within a round trip. The pause doubles from this.
-const MAIL_REVIEWED_AFTER: Duration = Duration::from_millis(16);
+const FIRST_PAUSE: Duration = Duration::from_millis(16);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// An object may add so many effects and messages to one backlog before it rests. A rest can make it
-/// miss a deadline of its own, and an order that sends a reminder is no flood.
-const ADDED_FREELY: usize = 8;
-
-/// Both have the objects that have added to a backlog which lasts, whether they rest yet or not.
+/// By the next review of each object that rests, the pause before that.
 #[derive(Default)]
-pub struct TimerRests {
-    by_next_review: BTreeMap<(Instant, ObjectKey), TimerRest>,
-    added: BTreeMap<ObjectKey, usize>,
-}
-
-struct TimerRest {
-    /// Since the last review.
-    pause: Duration,
-    cause: RestCause,
-}
-
-enum RestCause {
-    Swamped(ObjectKey),
-    /// The node has too many.
-    Effects,
-    /// The shard has no room for mail to some of these, which may be out of reach.
-    Mail(Vec<ObjectKey>),
-}
+pub struct TimerRests(BTreeMap<(Instant, ObjectKey), Duration>);
 
 impl TimerRests {
     pub fn wake_at(&self) -> Option<Instant> {
-        self.by_next_review.keys().next().map(|&(review_at, _)| review_at)
-    }
-
-    fn add(&mut self, object: ObjectKey, cause: RestCause, now: Instant, pause: Duration) {
-        self.by_next_review.insert((now + pause, object), TimerRest { pause, cause });
+        self.0.keys().next().map(|&(review_at, _)| review_at)
     }
 }
 
 impl Tasks<'_, '_> {
-    /// One of the object's timers has made these changes.
+    /// One of the object's timers is about to make these changes.
     pub fn slow_timers(&mut self, object: &mut Object, changes: &Changes) {
-        if !object.is_resting
-            && let Some(cause) = self.cause_to_rest(object, changes)
-        {
-            let rests = &mut self.state.rests;
-            if !rests.added.contains_key(&object.key) {
-                let is_for_mail = matches!(cause, RestCause::Mail(_));
-                let pause = if is_for_mail { MAIL_REVIEWED_AFTER } else { REVIEWED_EVERY };
-                rests.add(object.key.clone(), cause, self.txn.cx.now.instant, pause);
-            }
-            let added = rests.added.entry(object.key.clone()).or_default();
-            *added += changes.effects.len() + changes.messages.len();
-            object.is_resting = *added > ADDED_FREELY
-                || !changes.effects.is_empty()
-                    && self.places.lock().is_backlog_near_twice_its_limit();
+        let adds_outputs = !changes.effects.is_empty() || !changes.messages.is_empty();
+        if adds_outputs && !object.is_resting && self.has_too_many_outputs(object) {
+            self.rest(object, FIRST_PAUSE);
         }
     }
 
-    fn cause_to_rest(&mut self, object: &Object, changes: &Changes) -> Option<RestCause> {
-        if let Some(receiver) = self.swamped_receiver(object, changes) {
-            return Some(RestCause::Swamped(receiver));
-        }
-        if !changes.effects.is_empty()
-            && self.would_lengthen_effect_backlog(object, changes)
-            && self.places.lock().is_backlog_overgrown()
-        {
-            return Some(RestCause::Effects);
-        }
-        let has_room = self.room_for_mail(receivers_of(object, changes)) == MailRoom::Enough;
-        (!has_room).then(|| RestCause::Mail(receivers_of(object, changes).collect()))
+    fn has_too_many_outputs(&self, object: &Object) -> bool {
+        // A node whose queue is full leaves further effects in their objects, and does not count them.
+        let effects = match self.places.lock().is_queue_full() {
+            true => self.txn.space(&object.space).under(EFFECT, None, MAX_UNFINISHED_OUTPUTS).len(),
+            false => 0,
+        };
+        self.outputs_under_way(object).max(effects) >= MAX_UNFINISHED_OUTPUTS
+    }
+
+    /// Those that end without a step of the object, so that its rest does too.
+    fn outputs_under_way(&self, object: &Object) -> usize {
+        let messages = object.header.unsent as usize + object.header.awaited as usize;
+        messages + self.places.lock().count_of(&object.key)
+    }
+
+    fn rest(&mut self, object: &mut Object, pause: Duration) {
+        object.is_resting = true;
+        self.state.rests.0.insert((self.txn.cx.now.instant + pause, object.key.clone()), pause);
     }
 
     /// Queues an effect or its callback. If those woke a resting object, its due timers would ring first,
@@ -103,23 +75,17 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// An object whose rest is over.
-    pub fn next_rested(&mut self) -> Option<ObjectKey> {
+    /// An object whose rest is to be [reviewed](Self::review_rest), and its last pause.
+    pub fn next_resting(&mut self) -> Option<(ObjectKey, Duration)> {
         let now = self.txn.cx.now.instant;
-        loop {
-            let due =
-                self.state.rests.by_next_review.first_entry().filter(|it| it.key().0 <= now)?;
-            let ((_, object), rest) = due.remove_entry();
-            let goes_on = match &rest.cause {
-                RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
-                RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers, now),
-                RestCause::Effects => self.places.lock().is_backlog_overgrown(),
-            };
-            if !goes_on {
-                self.state.rests.added.remove(&object);
-                return Some(object);
-            }
-            self.state.rests.add(object, rest.cause, now, REVIEWED_EVERY.min(2 * rest.pause));
+        let due = self.state.rests.0.first_entry().filter(|it| it.key().0 <= now)?;
+        let ((_, object), pause) = due.remove_entry();
+        Some((object, pause))
+    }
+
+    pub fn review_rest(&mut self, object: &mut Object, pause: Duration) {
+        if std::mem::take(&mut object.is_resting) && self.has_too_many_outputs(object) {
+            self.rest(object, LONGEST_PAUSE.min(2 * pause));
         }
     }
 }

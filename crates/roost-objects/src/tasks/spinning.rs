@@ -71,7 +71,8 @@ impl Tasks<'_, '_> {
         object.chains.is_runaway(id, self.txn.cx.longest_chain)
     }
 
-    /// Whether a runaway timer is due, and nothing else but the start of effects, which outlive a delete.
+    /// Whether a runaway timer is due, and nothing else but the start of effects, which outlive a delete,
+    /// and deadlines that wait.
     pub fn is_only_spinning(&self, object: &mut Object, wall: Timestamp) -> bool {
         let time = object.time(wall);
         if object.chains.is_empty() || object.chains.honest_task.is_some_and(|it| it.due <= time) {
@@ -85,7 +86,9 @@ impl Tasks<'_, '_> {
         for id in successors(object.header.next_task, after).take_while(|id| id.due <= time) {
             if self.is_runaway(object, id) {
                 has_runaway = true;
-            } else if !matches!(self.task(object, id), Some((Task::Effect { .. }, _))) {
+            } else if !matches!(self.task(object, id), Some((Task::Effect { .. }, _)))
+                && !object.closing.as_ref().is_some_and(|it| it.timers.contains(&id))
+            {
                 object.chains.honest_task = Some(id);
                 return false;
             }

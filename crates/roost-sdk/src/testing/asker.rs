@@ -16,7 +16,12 @@ pub enum Asker {
     Nobody,
     Client(AnswerSlot),
     /// The sender of a message, with whoever waits for its callback in turn.
-    Object(Address, Callback, Box<Asker>),
+    Object {
+        from: Address,
+        to: Address,
+        callback: Callback,
+        asker: Box<Asker>,
+    },
 }
 
 /// A call that a callback may have yet to answer.

@@ -10,9 +10,16 @@ use crate::{Failure, Timestamp};
 /// With the object that started it.
 pub type WaitingEffect = (Address, Effect, Asker);
 
+/// A timer that has come due, by its place among all that have been set.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Ringing {
+    pub number: u64,
+    pub due: Timestamp,
+}
+
 pub enum Work {
-    Message { from: Address, message: Message, asker: Asker },
-    Timer { name: String, call: Call },
+    Message { from: Address, message: Message, asker: Asker, came: Timestamp },
+    Timer { name: String, call: Call, ringing: Ringing },
     Callback(Call, Asker),
     Effect(Effect, Asker),
 }
@@ -25,6 +32,12 @@ impl Work {
             Self::Callback(..) => Kind::Callback,
             Self::Effect(..) => Kind::Effect,
         }
+    }
+
+    /// Only a refusal that a callback will hear is not kept.
+    pub fn ends_with(&self, failure: &Failure) -> bool {
+        matches!(self, Self::Message { message, .. } if message.reply.is_some())
+            && failure.refusal().is_some()
     }
 
     /// Of the method or the effect.
@@ -91,18 +104,10 @@ impl KeptWork {
         })
     }
 
-    pub fn defers_expiry(&self, object: &Address) -> bool {
-        let mut kept =
-            self.all.values().filter(|kept| kept.object == *object && !kept.is_refused_send());
-        kept.any(|it| it.work.kind() == Kind::Message || it.history.cause.defers_expiry())
-    }
-
-    pub fn count_of(&self, object: &Address) -> usize {
-        self.all.values().filter(|kept| kept.object == *object).count()
-    }
-
-    pub fn drop_refused_sends(&mut self, to: &Address) {
-        self.all.retain(|_, kept| kept.object != *to || !kept.is_refused_send());
+    /// The object is closing no longer.
+    pub fn release_held(&mut self, object: &Address, now: Timestamp) {
+        let kept = self.all.values_mut().filter(|kept| kept.object == *object);
+        kept.filter(|kept| kept.history.cause == Cause::Closing).for_each(|kept| kept.due = now);
     }
 
     pub fn cancel_timers(&mut self, of: &Address, is_cancelled: impl Fn(&String) -> bool) {

@@ -19,7 +19,7 @@ pub use self::asker::StartedCall;
 use self::host::Host;
 use self::kept::WaitingEffect;
 pub use self::live::{Attendance, Listener};
-pub use self::request::{StartedRequest, require_valid_id};
+pub use self::request::{StartedRequest, problem_of, require_valid_id};
 use crate::edge::Arrival;
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
@@ -93,7 +93,8 @@ impl World {
         self.host().now()
     }
 
-    /// Moves the clock on, running each timer and expiry at its own time.
+    /// Moves the clock on, running each timer and expiry at its own time. One that would erase an
+    /// object waits for the callbacks that it is owed, and calls are refused as `unavailable` meanwhile.
     pub fn advance(&self, span: Duration) {
         self.host().advance(span);
     }

@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http::StatusCode;
 
+use super::host::closing_failure;
 use super::{Host, World, lock};
 use crate::Failure;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
@@ -88,7 +89,7 @@ impl Objects for WorldObjects {
             Some(Err(Failure::NoSuchMethod)) if has_method => {
                 Poll::Ready(Err(Problem::old_build("the call waits for another build")))
             }
-            Some(answer) => Poll::Ready(answer.clone().map_err(Problem::from)),
+            Some(answer) => Poll::Ready(answer.clone().map_err(problem_of)),
             // It needs no waker, since the test asks again after each of its steps.
             None if may_wait => {
                 is_waiting.store(true, Relaxed);
@@ -109,6 +110,16 @@ impl Objects for WorldObjects {
     fn gaps(&self) -> Arc<Gaps> {
         Arc::clone(&lock(&self.host).gaps)
     }
+}
+
+/// What a gateway would answer for a world's failure.
+#[doc(hidden)]
+pub fn problem_of(failure: Failure) -> Problem {
+    if failure != closing_failure() {
+        return failure.into();
+    }
+    let problem = Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", failure);
+    Problem { retryable: true, ..problem }
 }
 
 fn unanswered() -> Problem {

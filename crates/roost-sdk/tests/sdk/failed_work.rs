@@ -146,14 +146,19 @@ fn the_sender_of_a_discarded_message_hears_so_and_its_next_goes_on() {
     assert_eq!((numbers(&world), heard(&world)), (vec![3], vec![Some("discarded".into()), None]));
 }
 
+#[track_caller]
+fn assert_closing(world: &World) {
+    assert!(world.exists::<Book>("b"));
+    assert_eq!(world.call("b", Book::CALL.numbers()).unwrap_err().refusal(), Some("unavailable"));
+}
+
 #[test]
 fn an_object_does_not_expire_while_a_message_to_it_is_kept() {
     let world = world_that_panics_at_two();
     world.call("ann", Clerk::CALL.post(vec![1, 2])).unwrap();
     world.advance(Duration::from_hours(3));
-    assert_eq!(numbers(&world), [1]);
+    assert_closing(&world);
     world.discard(&only_failed(&world, Kind::Message, Cause::Crashed));
-    world.advance(Duration::from_hours(1));
     assert!(!world.exists::<Book>("b"));
 }
 
@@ -178,7 +183,11 @@ fn an_object_does_not_expire_with_a_timer_that_a_rollback_cannot_run() {
     world.deploy(App::new().with_class::<Clerk>().with_class::<OldBook>());
     world.advance(Duration::from_hours(3));
     only_failed(&world, Kind::Timer, Cause::Unsupported);
-    assert_eq!(world.call("b", OldBook::CALL.is_blank()), Ok(false));
+    assert!(world.exists::<OldBook>("b"));
+    assert_eq!(
+        world.call("b", OldBook::CALL.is_blank()).unwrap_err().refusal(),
+        Some("unavailable")
+    );
 }
 
 #[test]
@@ -187,9 +196,8 @@ fn an_object_does_not_expire_with_a_timer_that_panics_until_that_is_discarded() 
     world.call("b", Book::CALL.enter(1)).unwrap();
     world.call("b", Book::CALL.enter_by_timer(2)).unwrap();
     world.advance(Duration::from_hours(3));
-    assert_eq!(numbers(&world), [1]);
+    assert_closing(&world);
     world.discard(&only_failed(&world, Kind::Timer, Cause::Crashed));
-    world.advance(Duration::from_hours(3));
     assert!(numbers(&world).is_empty());
 }
 
@@ -241,5 +249,5 @@ fn an_object_does_not_expire_with_a_timer_that_refuses() {
     world.call("b", Book::CALL.enter_by_timer(0)).unwrap();
     world.advance(Duration::from_hours(3));
     only_failed(&world, Kind::Timer, Cause::Errored);
-    assert_eq!(numbers(&world), [1]);
+    assert_closing(&world);
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod callers;
+mod closing;
 mod copies;
 mod describing;
 mod edge;

@@ -59,11 +59,12 @@ fn a_refused_send_can_be_retried() {
 }
 
 #[test]
-fn a_refused_send_is_dropped_after_a_week() {
+fn a_refused_send_outlasts_any_time_and_a_delete_of_its_receiver() {
     let world = world_with_a_refusal();
-    world.advance(Duration::from_hours(7 * 24));
+    world.advance(Duration::from_hours(365 * 24));
     assert_eq!(world.call("bob", Wallet::CALL.has_ticket()), Ok(false));
-    assert!(world.failed().is_empty());
+    world.delete::<Wallet>("bob");
+    assert_eq!(world.failed().len(), 1);
 }
 
 #[test]

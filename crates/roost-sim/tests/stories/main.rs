@@ -12,6 +12,7 @@ mod bugs;
 mod busy_shards;
 mod clean_stops;
 mod clock_storms;
+mod closing;
 mod cold_objects;
 mod confinements;
 mod continuous_backups;

@@ -96,11 +96,16 @@ pub async fn import(args: &Args) -> Result<()> {
         let mut record = record?.coming_from(ClusterId::of(&header.cluster));
         if file.only_class.is_some() {
             record.drop_work(&mut filter);
+            return Ok(vec![record]);
         }
-        Ok(record)
+        Ok(record.with_asks(&contents.open_asks))
     };
     let earlier = filling.as_ref().map(Filling::records).transpose()?;
     let records = Reader::records_of(&input)?.chain(earlier.into_iter().flatten()).map(prepare);
+    let records = records.flat_map(|pages: Result<Vec<Record>>| match pages {
+        Ok(pages) => pages.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    });
     let sending = Sending::new(&shards.remote, file.id, contents.objects, args.place_anywhere);
     if options.dry_run {
         let forecast = Forecast::new(&shards, args.place_anywhere);

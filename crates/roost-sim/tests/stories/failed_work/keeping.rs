@@ -114,13 +114,14 @@ fn a_timer_that_panics_keeps_its_object_from_expiring_until_it_runs_or_is_discar
         tell(&mut sim, &book(), "enter", json!({"number": 1}));
         tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
         sim.run_for(secs(210));
+        assert!(inspect(&mut sim, &book()).exists);
         let number = only_failed(&mut sim, &book()).number;
         if is_discarded {
             order(&mut sim, &book(), Discard(number)).unwrap();
         } else {
             deploy(&mut sim, good());
         }
-        assert_eq!(numbers(&mut sim), if is_discarded { json!([1]) } else { json!([1, 2]) });
+        assert_eq!(numbers(&mut sim), if is_discarded { json!([]) } else { json!([1, 2]) });
         sim.run_for(secs(201));
         assert_eq!(numbers(&mut sim), json!([]));
     }
@@ -278,7 +279,11 @@ fn a_backlog_sheds_requests_and_then_puts_off_timers() {
     sim.set_checkpoint_bytes(1 << 30);
     deploy(&mut sim, without_book());
     tell(&mut sim, &ann(), "flood", json!({"book": book().id(), "count": AT_ONCE}));
-    sim.run_for(secs(2));
+    // It rests, but each call rings its timer.
+    for _ in 0..20 {
+        heard(&mut sim);
+        sim.run_for(secs(1) / 10);
+    }
     let unsent = inspect(&mut sim, &ann()).unsent_messages;
     assert!((200_000..200_000 + AT_ONCE).contains(&unsent), "{unsent}");
     assert!(only_failed(&mut sim, &ann()).error.contains("200000 messages and effects"));

@@ -20,7 +20,10 @@ fn cluster_with_failed_timer() -> Sim {
     let mut sim = cluster_of(App::new().with_class::<Draft>());
     let home = sim.node("nyc1");
     write(&mut sim, home, &draft(), "save", json!({"text": ""}));
-    sim.run_for(secs(135));
+    for _ in 0..3 {
+        sim.run_for(secs(45));
+        write(&mut sim, home, &draft(), "view", json!({}));
+    }
     sim
 }
 

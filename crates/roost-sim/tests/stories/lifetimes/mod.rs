@@ -11,7 +11,7 @@ mod trials;
 
 use std::time::Duration;
 
-use roost_core::request::Operation;
+use roost_core::request::{Operation, Problem};
 use roost_sdk::{App, Cell, Class, Refusal, State, Turn, class};
 use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
@@ -23,6 +23,7 @@ use crate::restart_in_turn;
 #[derive(State)]
 struct Draft {
     text: Cell<String>,
+    views: Cell<u64>,
 }
 
 #[class(expire_after = Duration::from_secs(60))]
@@ -30,6 +31,10 @@ impl Draft {
     pub fn save(&mut self, turn: &mut Turn<Self>, text: String) {
         self.text.set(&text);
         turn.set_timer("publish", turn.now(), Self::CALL.publish());
+    }
+
+    pub fn view(&mut self) {
+        self.views.update(|it| *it += 1);
     }
 
     pub fn text(&self) -> String {
@@ -124,19 +129,24 @@ fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
 }
 
 #[test]
-fn a_timer_that_keeps_refusing_keeps_its_object_until_it_succeeds() {
+fn a_timer_that_keeps_refusing_keeps_its_object_closing_unless_it_succeeds_in_time() {
     let (mut sim, draft) = (Sim::new(Seed(7)), object_key("draft", "ann@nyc1"));
     let home = sim.node("nyc1");
     sim.install(App::new().with_class::<Draft>());
     restart_in_turn(&mut sim);
     write(&mut sim, home, &draft, "save", json!({"text": ""}));
-    sim.run_for(secs(130));
-    assert_eq!(inspect(&mut sim, &draft).timers.len(), 1);
+    sim.run_for(secs(50));
     write(&mut sim, home, &draft, "save", json!({"text": "done"}));
     sim.run_for(secs(59));
     assert!(inspect(&mut sim, &draft).exists);
     sim.run_for(secs(2));
     assert!(!inspect(&mut sim, &draft).exists);
+
+    write(&mut sim, home, &draft, "save", json!({"text": ""}));
+    sim.run_for(secs(130));
+    assert_eq!(inspect(&mut sim, &draft).timers.len(), 1);
+    let late = sim.request(home, write_request(&draft, "save", json!({"text": "done"})));
+    assert_eq!(late.unwrap().answer.unwrap_err().0, Problem::Unavailable);
 }
 
 #[test]

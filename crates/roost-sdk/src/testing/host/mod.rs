@@ -1,6 +1,8 @@
 //! The smallest host that keeps a cluster's rules for turns, timers, messages, failed work and
 //! expiry.
 
+mod closing;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -8,16 +10,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::closing::Closing;
+pub use self::closing::closing_failure;
 use super::asker::{AnswerSlot, Asker};
-use super::kept::{Kept, KeptWork, WaitingEffect, Work};
+use super::kept::{Kept, KeptWork, Ringing, WaitingEffect, Work};
 use super::visits::{OpenVisit, REFUSED_FOR, Visits};
-use crate::failed::{Cause, Contents, History, NEVER, discarded, keep_refused_send};
+use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{
     Address, Call, Changes, Classes, Ending, Invocation, LONGEST_CHAIN, Message, StartedWork, Timer,
 };
 use crate::shape::{Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
+use roost_api::closing::{Delay, IS_CLOSING};
 
 /// 2027-01-01, so that dates in tests look like real ones.
 const START: Timestamp = Timestamp(1_798_761_600_000);
@@ -37,8 +42,8 @@ pub struct Host {
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
     versions: BTreeMap<Address, u64>,
-    /// Those that are [`Contents::Deleted`], unless they have data again.
-    deleted: BTreeSet<Address>,
+    /// For each callback that has yet to come, its object, and the one that was asked if any.
+    owed: Vec<(Address, Option<Address>)>,
     mail: VecDeque<Mail>,
     /// Counts the timers that have been set.
     timers_set: u64,
@@ -66,17 +71,21 @@ struct Object {
     written: Timestamp,
     /// How long it lasts from then.
     span: Option<Duration>,
+    closing: Option<Closing>,
+    delay: Option<Delay>,
 }
 
 enum Mail {
-    Message { from: Address, message: Message, asker: Asker },
-    Reply { to: Address, call: Call, asker: Asker },
+    Message { from: Address, message: Message, asker: Asker, came: Timestamp },
+    Reply { from: Address, to: Address, call: Call, asker: Asker },
 }
 
-/// How a turn that committed has ended.
+/// How a turn that did not fail has ended.
 enum Turned {
     Answered(Outcome<Bytes>),
     Postponed,
+    /// It would have deleted its object too soon, and has changed nothing.
+    PutOff,
     /// The callback of the mail at this place answers.
     AfterMail(usize),
     AfterEffect(usize),
@@ -86,7 +95,7 @@ enum Turned {
 enum Occasion<'a> {
     /// A message whose sender waits for the result.
     Asked,
-    Timer(&'a str),
+    Timer(&'a str, Ringing),
     Other,
 }
 
@@ -114,7 +123,7 @@ impl Host {
             now: START,
             objects,
             versions,
-            deleted: BTreeSet::new(),
+            owed: Vec::new(),
             mail,
             timers_set: 0,
             effects,
@@ -162,6 +171,7 @@ impl Host {
     fn resume_waiting_work(&mut self) {
         self.gaps = self.shapes.gaps_of(&self.app.description()).into();
         self.kept.review(self.now);
+        Vec::from_iter(self.objects.keys().cloned()).iter().for_each(|it| self.review_closing(it));
         self.advance(Duration::ZERO);
     }
 
@@ -173,15 +183,15 @@ impl Host {
         self.objects.contains_key(object)
     }
 
-    fn contents(&self, object: &Address) -> Contents {
-        match self.exists(object) {
-            true => Contents::Data,
-            false if self.deleted.contains(object) => Contents::Deleted,
-            false => Contents::Empty,
+    pub fn delete(&mut self, object: &Address) {
+        let was_closing = self.is_closing(object);
+        self.erase_as_write(object);
+        if was_closing {
+            self.advance(Duration::ZERO); // For the messages that were held.
         }
     }
 
-    pub fn delete(&mut self, object: &Address) {
+    fn erase_as_write(&mut self, object: &Address) {
         if self.exists(object) {
             *self.versions.entry(object.clone()).or_default() += 1;
         }
@@ -190,8 +200,8 @@ impl Host {
 
     fn erase(&mut self, object: &Address) {
         self.visits.on_deleted(object, self.now);
-        self.deleted.extend(self.objects.remove(object).map(|_| object.clone()));
-        self.kept.drop_refused_sends(object);
+        self.objects.remove(object);
+        self.kept.release_held(object, self.now);
         self.kept.cancel_timers(object, |_| true);
     }
 
@@ -217,7 +227,10 @@ impl Host {
         let deadline = self.now + LONGEST_POSTPONEMENT;
         let mut pause = Duration::ZERO;
         while self.now < deadline {
-            let turned = self.turn(object, call, caller, Occasion::Other);
+            if self.is_closing(object) {
+                return Arc::new(Err(closing_failure()).into());
+            }
+            let turned = self.turn(object, call, caller, Occasion::Other, false);
             if !matches!(turned, Ok(Turned::Postponed)) {
                 let slot = AnswerSlot::default();
                 self.pass_on(Asker::Client(Arc::clone(&slot)), turned);
@@ -269,7 +282,8 @@ impl Host {
     pub fn discard(&mut self, number: u64) {
         let Kept { object, work, .. } = self.kept.all.remove(&number).expect(HAS_ENDED);
         let outcome = Err(discarded(work.kind()));
-        self.answer(object, work, outcome);
+        self.answer(object.clone(), work, outcome);
+        self.review_closing(&object);
         self.advance(Duration::ZERO);
     }
 
@@ -292,11 +306,14 @@ impl Host {
 
     fn next_alarm(&self) -> Option<(Timestamp, Address, Alarm)> {
         let alarms = self.objects.iter().flat_map(|(address, object)| {
-            let timers = object.timers.iter().filter(|(name, _)| !object.spinning.contains(*name));
+            let is_put_off = |timer| object.closing.as_ref().is_some_and(|it| it.puts_off(timer));
+            let timers = object.timers.iter().filter(move |(name, (_, nth))| {
+                !object.spinning.contains(*name) && !is_put_off(Some(*nth))
+            });
             let timers = timers.map(|(name, (it, nth))| (it.at, Alarm::Timer(*nth, name.clone())));
             let may_expire =
                 || self.app.class(&address.class).is_some() && !self.visits.has_any_at(address);
-            let span = object.span.filter(|_| may_expire());
+            let span = object.span.filter(|_| may_expire() && !is_put_off(None));
             let expiry = span.map(|span| (object.written + span, Alarm::Expiry));
             timers.chain(expiry).map(move |(at, alarm)| (at, address, alarm))
         });
@@ -317,21 +334,21 @@ impl Host {
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
         match alarm {
-            Alarm::Retry(number) if self.kept.all[&number].is_refused_send() => {
-                self.kept.all.remove(&number);
-            }
             Alarm::TimerRetry(number) | Alarm::Retry(number) => self.try_again(number),
             Alarm::Entry(visit) => self.enter_again(visit),
             Alarm::Timer(_, name) => self.ring_timer(address, name),
-            Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
-            Alarm::Expiry => self.delete(address),
+            Alarm::Expiry if self.may_erase(address, None) => self.erase_as_write(address),
+            Alarm::Expiry => {}
         }
     }
 
     fn enter_again(&mut self, number: u64) {
         let visit = self.visits.open[&number].clone();
-        let enters_at = match self.turn(&visit.object, &visit.entry, &visit.caller, Occasion::Other)
-        {
+        let entered = match self.is_closing(&visit.object) {
+            true => Err(closing_failure()),
+            false => self.turn(&visit.object, &visit.entry, &visit.caller, Occasion::Other, false),
+        };
+        let enters_at = match entered {
             Ok(Turned::Postponed) => Some(self.now + BETWEEN_TRIES),
             Ok(_) => None,
             Err(_) => Some(self.now + REFUSED_FOR),
@@ -350,8 +367,12 @@ impl Host {
     fn ring_timer(&mut self, address: &Address, name: String) {
         let object = self.objects.get_mut(address).expect("it has this timer");
         object.spinning.remove(&name);
-        let call = object.timers.remove(&name).expect("it has this timer").0.call;
-        self.run(address.clone(), Work::Timer { name, call }, None);
+        let (Timer { at, call }, number) = object.timers.remove(&name).expect("it has this timer");
+        self.run(
+            address.clone(),
+            Work::Timer { name, call, ringing: Ringing { number, due: at } },
+            None,
+        );
     }
 
     fn renew(&mut self, address: &Address) {
@@ -371,10 +392,11 @@ impl Host {
 
     fn deliver(&mut self, mail: Mail) {
         let (to, work) = match mail {
-            Mail::Message { from, message, asker } => {
-                (message.to.clone(), Work::Message { from, message, asker })
+            Mail::Message { from, message, asker, came } => {
+                (message.to.clone(), Work::Message { from, message, asker, came })
             }
-            Mail::Reply { to, call, asker } => {
+            Mail::Reply { from, to, call, asker } => {
+                self.settle(&to, Some(from));
                 return self.run(to, Work::Callback(call, asker), None);
             }
         };
@@ -395,45 +417,62 @@ impl Host {
         if let Work::Effect(effect, asker) = work {
             return self.effects.push((object, effect, asker));
         }
-        let outcome = match &work {
-            Work::Message { from, message, .. } => self.turn(
-                &object,
-                &message.call,
-                &Caller::Object(from.clone()),
-                if message.reply.is_some() { Occasion::Asked } else { Occasion::Other },
-            ),
-            Work::Timer { name, call } => {
-                self.turn(&object, call, &Caller::Itself, Occasion::Timer(name))
-            }
-            Work::Callback(call, _) => self.turn(&object, call, &Caller::Itself, Occasion::Other),
-            Work::Effect(..) => unreachable!("it has been put back"),
+        let is_held = self.is_held(&object, &work);
+        let outcome = match is_held {
+            true => Err(Failure::BadArguments(IS_CLOSING.into())),
+            false => self.turn_for(&object, &work, earlier.is_some()),
         };
-        if let Err(failure) = &outcome {
-            let (number, history, is_seen) = match earlier {
-                Some((number, history, is_seen)) => (number, Some(history), is_seen),
-                None => (self.kept.next_number(), None, false),
-            };
-            let mut history = History::after(history, failure, self.now);
-            let (contents, now) = (self.contents(&object), self.now);
-            let is_send = matches!(&work, Work::Message { message, .. } if message.reply.is_none());
-            let due = match history.next_try(work.kind(), contents, now) {
-                None if is_send => keep_refused_send(contents, self.kept.count_of(&object), now),
-                due => due,
-            };
-            if let Some(due) = due {
-                self.kept.all.insert(number, Kept { object, work, history, due, is_seen });
+        match (outcome, work) {
+            (Ok(Turned::PutOff), Work::Timer { name, call, ringing }) => {
+                let timers = &mut self.objects.get_mut(&object).expect("it is closing").timers;
+                timers.insert(name, (Timer { at: ringing.due, call }, ringing.number));
                 return;
             }
+            (Err(failure), work) if !work.ends_with(&failure) => {
+                let (number, history, is_seen) = match earlier {
+                    Some((number, history, is_seen)) => (number, Some(history), is_seen),
+                    None => (self.kept.next_number(), None, false),
+                };
+                let mut history = History::after(history, &failure, self.now);
+                if is_held {
+                    history.cause = Cause::Closing;
+                }
+                let due = history.next_try(work.kind(), self.exists(&object), self.now);
+                let kept = Kept { object: object.clone(), work, history, due, is_seen };
+                self.kept.all.insert(number, kept);
+            }
+            (outcome, work) => self.answer(object.clone(), work, outcome),
         }
-        self.answer(object, work, outcome);
+        self.review_closing(&object);
+    }
+
+    fn turn_for(&mut self, object: &Address, work: &Work, is_retry: bool) -> Outcome<Turned> {
+        let (call, caller, occasion) = match work {
+            Work::Message { from, message, .. } => (
+                &message.call,
+                Caller::Object(from.clone()),
+                if message.reply.is_some() { Occasion::Asked } else { Occasion::Other },
+            ),
+            Work::Timer { name, call, ringing } => {
+                let due = if is_retry { self.now } else { ringing.due };
+                (call, Caller::Itself, Occasion::Timer(name, Ringing { due, ..*ringing }))
+            }
+            Work::Callback(call, _) => (call, Caller::Itself, Occasion::Other),
+            Work::Effect(..) => unreachable!("an effect has no turn"),
+        };
+        let is_delayed = is_retry || matches!(work, Work::Callback(..));
+        self.turn(object, call, &caller, occasion, is_delayed)
     }
 
     /// Tells whoever waits for the work how it ended.
     fn answer(&mut self, object: Address, work: Work, outcome: Outcome<Turned>) {
         match work {
-            Work::Message { from, message: Message { reply: Some(callback), .. }, asker } => {
-                self.pass_on(Asker::Object(from, callback, asker.into()), outcome)
-            }
+            Work::Message {
+                from, message: Message { reply: Some(callback), .. }, asker, ..
+            } => self.pass_on(
+                Asker::Object { from, to: object, callback, asker: asker.into() },
+                outcome,
+            ),
             Work::Effect(effect, asker) => {
                 let failure = outcome.err().expect("an effect has no turn to succeed in");
                 self.call_back((object, effect, asker), Err(failure));
@@ -447,6 +486,7 @@ impl Host {
 
     fn call_back(&mut self, (origin, effect, asker): WaitingEffect, outcome: Outcome<Bytes>) {
         if let Some(callback) = effect.then {
+            self.settle(&origin, None);
             self.run(origin, Work::Callback(callback.call(outcome.as_deref()), asker), None);
         }
     }
@@ -457,9 +497,9 @@ impl Host {
             (_, Asker::Nobody) => {}
             (Turned::Answered(outcome), Asker::Client(slot)) => _ = slot.set(outcome),
             // It follows the messages that the answering turn has sent.
-            (Turned::Answered(outcome), Asker::Object(to, callback, asker)) => {
+            (Turned::Answered(outcome), Asker::Object { from, to, callback, asker }) => {
                 let call = callback.call(outcome.as_deref());
-                self.mail.push_back(Mail::Reply { to, call, asker: *asker });
+                self.mail.push_back(Mail::Reply { from: to, to: from, call, asker: *asker });
             }
             (Turned::AfterMail(place), waiting) => {
                 let (Mail::Message { asker, .. } | Mail::Reply { asker, .. }) =
@@ -467,9 +507,7 @@ impl Host {
                 *asker = waiting;
             }
             (Turned::AfterEffect(place), waiting) => self.effects[place].2 = waiting,
-            (Turned::Postponed, _) => {
-                unreachable!("only a call can be postponed, and it runs again")
-            }
+            (Turned::Postponed | Turned::PutOff, _) => unreachable!("it runs again"),
         }
     }
 
@@ -479,6 +517,7 @@ impl Host {
         call: &Call,
         caller: &Caller,
         occasion: Occasion<'_>,
+        is_delayed: bool,
     ) -> Outcome<Turned> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
@@ -495,6 +534,12 @@ impl Host {
             },
         );
         let mut completion = completion?.checked(occasion == Occasion::Asked)?;
+        if let Occasion::Timer(_, ringing) = occasion
+            && completion.changes.delete
+            && !self.may_erase(address, Some(ringing))
+        {
+            return Ok(Turned::PutOff);
+        }
         for event in std::mem::take(&mut completion.changes.events) {
             self.listeners.retain(|(object, topic, listener)| {
                 (object, topic) != (address, &event.topic)
@@ -514,14 +559,12 @@ impl Host {
         };
         if !completion.changes.is_empty() || completion.changes.only_migrates {
             let spins = match occasion {
-                Occasion::Timer(name) => (completion.changes.only_repeats(name, call))
+                Occasion::Timer(name, _) => (completion.changes.only_repeats(name, call))
                     .filter(|&at| at <= self.now)
                     .map(|_| name),
                 _ => None,
             };
-            if matches!(caller, Caller::Server(_) | Caller::User(_)) && !completion.changes.delete {
-                self.deleted.remove(address);
-            }
+            self.note_steps(address, &completion.changes, is_delayed);
             self.follow_chains(address, &completion.changes, occasion);
             self.commit(address, completion.changes, spins);
         }
@@ -531,7 +574,7 @@ impl Host {
     fn follow_chains(&mut self, address: &Address, changes: &Changes, occasion: Occasion<'_>) {
         let Some(Object { chains, timers, .. }) = self.objects.get_mut(address) else { return };
         let length = match occasion {
-            Occasion::Timer(name) => Some(chains.get(name).map_or(1, |it| it.saturating_add(1))),
+            Occasion::Timer(name, _) => Some(chains.get(name).map_or(1, |it| it.saturating_add(1))),
             _ => None,
         };
         chains.retain(|name, _| timers.contains_key(name) && !changes.timers.contains_key(name));
@@ -544,8 +587,13 @@ impl Host {
     fn commit(&mut self, address: &Address, changes: Changes, spins: Option<&str>) {
         *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
+        let asks = changes.messages.iter().filter(|it| it.reply.is_some());
+        let awaited = changes.effects.iter().filter(|it| it.then.is_some());
+        let debtors = asks.map(|it| Some(it.to.clone())).chain(awaited.map(|_| None));
+        self.owed.extend(debtors.map(|debtor| (address.clone(), debtor)));
+        let came = self.now;
         let posted =
-            |message| Mail::Message { from: address.clone(), message, asker: Asker::Nobody };
+            |message| Mail::Message { from: address.clone(), message, asker: Asker::Nobody, came };
         self.mail.extend(changes.messages.into_iter().map(posted));
         self.effects.extend(
             changes.effects.into_iter().map(|started| (address.clone(), started, Asker::Nobody)),
