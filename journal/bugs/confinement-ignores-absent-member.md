@@ -36,3 +36,5 @@ Every former holder would have to take a checkpoint, rewrite each table that has
 
 **Tests.** `a_confinement_asks_an_absent_spare_that_has_the_rows`, which was expected to fail before, and `a_confinement_asks_the_registrar_that_took_the_first_write`.
 `known_bug_no_file_outside_a_confinement_has_the_objects_old_bytes` shows what is left.
+
+**Since then.** What this left open is [closed](../doubts.md).

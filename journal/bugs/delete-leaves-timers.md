@@ -10,3 +10,5 @@ Found twice, by model testers of purchases and of the operator's tools.
 - **Left.** Timers that a delete under 0.3.0 left behind stay on disk and in a continuous backup's store until they are due, since to find them would take a pass over every object. Exports leave them out, at the cost of one more read for each timer.
   The fix to try is one walk of each shard's alarms after the upgrade, since every such object has one. It was not built. `known_bug_timers_that_a_delete_under_0_3_0_left_go_before_they_are_due` shows it.
 - **Tests.** The stories `a_delete_leaves_none_of_many_timers_listed_or_stored`, `a_new_leader_goes_on_dropping_the_timers_of_a_deleted_object` and `an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name`.
+
+**Since then.** What this left open is [closed](../doubts.md).

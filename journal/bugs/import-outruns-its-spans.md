@@ -16,3 +16,5 @@ Such a file says nothing of a trial, and with `--class` it names no release at a
 To keep the objects until their next write would leave every hold and basket of an ordinary 0.3.0 export standing for ever. To refuse would leave that release's exports unrestorable.
 So the import goes by the release that it knows. Deploy the longer span first, or take the file from a continuous backup with this release's command.
 `known_bug_a_file_of_one_class_from_0_3_0_leaves_an_object_its_span` shows it.
+
+**Since then.** What this left open is [closed](../doubts.md).

@@ -20,3 +20,5 @@ Nothing in its reach tells an erased id from one that was only deleted. To refus
 **Cost.** About 150 bytes in the ledger for each erasure, for good, from which someone who guesses an id can confirm it. `erase` needs the ledger. A live export reads the list, a thousand to a request.
 
 **Tests.** `a_live_export_lacks_an_erased_ids_answers_though_the_store_is_away_or_stopped`, `an_id_stays_erased_though_the_spare_store_is_lost`, and `known_bug_a_partial_export_lacks_erased_answers_without_the_ledger_and_the_store`.
+
+**Since then.** What this left open is [closed](../doubts.md).

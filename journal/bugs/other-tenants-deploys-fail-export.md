@@ -15,3 +15,5 @@ It still cuts again if an app has taken a compiled-in class's name meanwhile, si
 **Cost.** The file's release can be some seconds later than its data.
 
 **Test.** `an_export_ends_though_its_app_never_stops_changing`.
+
+**Since then.** What this left open is [closed](../doubts.md).

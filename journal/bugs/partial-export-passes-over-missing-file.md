@@ -15,3 +15,5 @@ Found by a model tester of [the fix that caused it](partial-export-still-needs-l
 **Cost.** One more listing for a shard with a gap.
 
 **Test.** `a_partial_export_names_a_missing_file_though_another_store_is_lost`.
+
+**Since then.** What this left open is [closed](../doubts.md).

@@ -19,3 +19,5 @@
 **What is left.** A repair within about 10 s still copies the answers, and by reading a small object's rows from the outbox. A new leader does not take up the sweep.
 
 **Tests.** `a_later_repair_copies_no_answer_of_a_confined_object_that_has_gone`, and `known_bug_a_repair_that_was_waiting_copies_no_answer_of_a_confined_object_that_has_gone`.
+
+**Since then.** What this left open is [closed](../doubts.md).

@@ -27,6 +27,8 @@ pub enum Doubt {
     OldBytes,
     /// The objects are not all of one moment
     TornCut,
+    /// Imported objects may expire earlier than they would have
+    UnknownExpiry,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
     /// A restored app has effects and no `after_restore`

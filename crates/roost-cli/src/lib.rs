@@ -219,7 +219,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Block(args) => block_on(block::block(args)),
         Command::Unblock(args) => block_on(block::unblock(args)),
         Command::Export(args) => block_on(backup::export::run(args, doubts)),
-        Command::Import(args) => block_on(backup::import::run(args)),
+        Command::Import(args) => block_on(backup::import::run(args, doubts)),
         Command::Resume(args) => block_on(backup::resume::run(args, doubts)),
         Command::Backup(args) => block_on(backup::continuous::control::run(args, doubts)),
         Command::Get(args) => block_on(backup::continuous::get::run(args, doubts)),

@@ -22,6 +22,9 @@ use crate::fields::Fields;
 /// In the data folder. Only an operator deletes it.
 pub(super) const ABANDONED_WRITES: &str = "abandoned-writes";
 
+/// A node that had applied such writes sets its data aside.
+const CUT_SHORT: &str = r#"{"change":"cut short","note":"Earlier writes had left the log. data/set-aside has the objects as they were after them: see `roost export --set-aside`."}"#;
+
 #[derive(Serialize)]
 struct Line<'a> {
     tenant: &'a str,
@@ -33,9 +36,10 @@ struct Line<'a> {
     value: Option<&'a RawValue>,
 }
 
-/// Makes no file if the entries gave no tenant's object any data or work.
+/// Makes no file if the entries are all there, and gave no tenant's object any data or work.
 pub(super) fn save(data: &Path, config: &ClusterConfig, writes: &AbandonedWrites) -> Result<()> {
-    let (AbandonedWrites { shard, last, entries }, mut text) = (writes, Vec::new());
+    let AbandonedWrites { shard, last, entries, is_cut_short } = writes;
+    let mut text = if *is_cut_short { format!("{CUT_SHORT}\n").into() } else { Vec::new() };
     let compiled_in = config.shapes_in_use();
     for (object, patch) in entries.iter().flat_map(patches_of_tenants) {
         let app = config.apps.get(object.tenant()).filter(|it| it.owns(object.class()));

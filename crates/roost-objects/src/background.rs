@@ -20,6 +20,13 @@ impl Owner<'_> {
         for key in stopped.into_iter().chain(self.state.lifespans.step(&mut self.txn)) {
             self.with_object(&key, |owner, object| owner.save(object, Patch::default()));
         }
+        for key in self.state.old_timers.step(&mut self.txn) {
+            self.with_object(&key, |owner, object| {
+                owner.tasks().sweep_old_timers(object);
+                owner.save(object, Patch::default())
+            });
+        }
+        self.migrations().review_lingering();
         self.send_newborns();
         self.advance_transfers();
         let Self { txn, state, .. } = self;

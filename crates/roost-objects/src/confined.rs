@@ -7,6 +7,7 @@ use bytes::Bytes;
 use roost_storage::{ShardView, Space};
 use roost_types::ids::{ObjectKey, SiteId};
 
+use crate::migration::lingering_sites;
 pub use crate::migration::{BACKED_UP_ELSEWHERE, Claim, NO_PLACE, has_room, shard_in};
 use crate::rows::{CONFINEMENTS, Presence, RowsExt, decode};
 
@@ -16,7 +17,7 @@ pub fn confinements(shard: &ShardView) -> Vec<(Vec<SiteId>, usize)> {
     rows.iter().map(|(sites, count)| (decode(sites), decode::<i64>(count) as usize)).collect()
 }
 
-/// Every object that the shard has rows of, with the sites that it is confined to if it is here.
+/// Every object that the shard has rows of, with the sites that it confines the shard to.
 pub fn objects_and_their_sites<'a>(
     shard: &'a ShardView,
     after: Option<&ObjectKey>,
@@ -27,8 +28,8 @@ pub fn objects_and_their_sites<'a>(
     std::iter::successors(first, next).map_while(|space| {
         let key = ObjectKey::try_from(space.0.clone()).ok()?;
         let sites = match Presence::of(&shard.space(&space)) {
-            Presence::Here(header) => header.confined_to,
-            Presence::Left(_) | Presence::Unknown => Vec::new(),
+            Presence::Here(header) if !header.confined_to.is_empty() => header.confined_to,
+            _ => lingering_sites(shard, &key).unwrap_or_default(),
         };
         Some((key, sites))
     })

@@ -160,6 +160,7 @@ impl Owner<'_> {
         let object = self.instantiate(&key, header, Life::Here);
         self.with(object, |owner, object| {
             owner.tasks().adopt_failed_work(object);
+            owner.tasks().sweep_old_timers(object);
             list_resident(&mut owner.txn, &owner.node.bulletins, object, !is_newborn);
             owner.save(object, patch);
         });

@@ -28,7 +28,7 @@ use super::object::{
     save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
-use super::tasks::{FailedCounts, TaskState, Tasks};
+use super::tasks::{FailedCounts, OldTimerSearch, TaskState, Tasks};
 use super::time_checks::TimeChecks;
 use super::txn::{OwnerOutputs, RowWriter, Txn};
 
@@ -54,6 +54,7 @@ pub(super) struct LeaderState {
     pub removals: RemovalAllowance,
     pub alarms: Alarms,
     pub lifespans: LifespanSweep,
+    pub old_timers: OldTimerSearch,
     pub channels: Channels,
     pub stray_slots: StraySlots,
     pub tasks: TaskState,
@@ -113,10 +114,11 @@ impl LeaderState {
             removals: RemovalAllowance::default(),
             alarms: Alarms::load(log),
             lifespans: LifespanSweep::load(log),
+            old_timers: OldTimerSearch::load(log),
             channels: Channels::load(log),
             stray_slots: StraySlots::default(),
             tasks: TaskState::load(log, now.instant),
-            migrations: MigrationState::new(now.instant),
+            migrations: MigrationState::load(log, now.instant),
             cuts: Cuts::load(log, now.instant),
             results_in_handover: Vec::new(),
             last_wall: now.wall,
@@ -156,8 +158,12 @@ impl LeaderState {
         }
         let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
         let queued = |queue| self.has_turns(queue, now).then_some(now.instant);
-        let reviews =
-            [self.alarms.survey.wake_at(), self.lifespans.wake_at(), self.tasks.wake_at()];
+        let reviews = [
+            self.alarms.survey.wake_at(),
+            self.lifespans.wake_at(),
+            self.tasks.wake_at(),
+            self.old_timers.wake_at(cx),
+        ];
         let background = [
             (Job::Alarms, queued(RunQueue::Alarms).or(alarm)),
             (Job::Backups, queued(RunQueue::Imports)),

@@ -51,9 +51,7 @@ impl Owner<'_> {
             .remove(DELAY_ROW);
         object.delay = None;
         self.txn.write(&object.space, erased);
-        if !object.header.confined_to.is_empty() {
-            self.state.attempts.forget_in_time(self.txn.cx.now.instant, &object.key);
-        }
+        self.migrations().linger(&object.key, &object.header.confined_to, None);
         set_confinement(&mut self.txn, object, Vec::new());
         let header = &mut object.header;
         (header.schema, header.pinned, header.placed, header.set_up_from) =

@@ -46,6 +46,11 @@ impl ExportedApp {
         self.shapes.stored_class(class).is_some()
     }
 
+    /// A file from release 0.3.0 names no trial, and with `--class` no release at all.
+    pub fn has_unknown_spans(&self) -> bool {
+        self.running.is_none() && self.shapes.all_class_names().next().is_some()
+    }
+
     /// Whether the cluster has had its classes, and has a release if it has one.
     pub fn is_in(&self, config: &ClusterConfig, tenant: &str) -> bool {
         let has_had = |class: &String| config.apps.get(tenant).is_some_and(|it| it.owns(class));

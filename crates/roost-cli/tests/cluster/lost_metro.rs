@@ -7,6 +7,7 @@ use roost_core::cluster::{Topology, TopologySite};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::continuous::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, call, get, put, read, roost, shell, until};
 use crate::membership::start_added_node;
 
@@ -285,6 +286,25 @@ async fn until_slots_have_moved(cluster: &Cluster, moves: f64) {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn the_backup_restarts_without_a_metro_and_that_time_stays_exportable_once_it_returns() {
+    let (mut cluster, disk) = (cluster_of_three_metros([5; 3]).await, tempfile::tempdir().unwrap());
+    let store = disk.path().to_str().unwrap();
+    cluster.roost(&["backup", "start", store]).await.ok();
+    cluster.roost(&["backup", "stop"]).await.ok();
+    cluster.kill(&LONDON).await;
+    put(&cluster.client("nyc1-0"), "kept@nyc1", 1).await;
+    // It waits 30 s for London's first bases, by when the others have theirs.
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let then = moment().await;
+    let line = ["export", "-", "--from", store, "--at", &then, "--partial"];
+    let during = cluster.roost(&line).await.ok();
+    assert!(during.contains("kept@nyc1") && during.contains("lon1"), "{during}");
+    cluster.start(&LONDON);
+    until_backed_up(&cluster, &moment().await).await;
+    assert_eq!(cluster.roost(&line).await.ok(), during);
 }
 
 async fn cluster_of_three_metros([nyc, lon, mad]: [u32; 3]) -> Cluster {

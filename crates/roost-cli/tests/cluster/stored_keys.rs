@@ -10,7 +10,7 @@ const EXPORT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keys-of-0.1.0.j
 #[tokio::test]
 async fn a_quoted_key_and_a_long_number_from_before_the_upgrade_apply_once() {
     let cluster = Cluster::dev().await;
-    cluster.roost(&["import", EXPORT]).await.ok();
+    cluster.roost(&["import", EXPORT, "--accept", "torn-cut"]).await.ok();
     cluster.resume().await;
     let client = cluster.client("nyc1-0");
     for (id, key, args) in [

@@ -211,6 +211,9 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
     }
     tasks.txn.write(&object.space, patch);
     count_imported_rows(&mut object.header, page, tasks.txn.cx.now.wall);
+    if page.last {
+        tasks.sweep_old_timers(object);
+    }
     // A page at a time, since an object may await any number. None runs before the last page.
     for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
         if let Ok(to) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {

@@ -26,9 +26,9 @@ use roost_types::wire::objects::ChannelCounts;
 use self::audit::ChannelAudit;
 pub use self::numbers::{
     CountsByPeer, committed_counts, has_received, last_received, last_sent, logged_counts,
-    outbox_position,
+    outbox_position, outbox_row,
 };
-use self::numbers::{RECEIVED, SENT, last_received_from, last_sent_to, outbox_row, peer_row};
+use self::numbers::{RECEIVED, SENT, last_received_from, last_sent_to, peer_row};
 use crate::messages::{ChannelRecord, Epoch, OwnerMessage, OwnerPayload};
 use crate::rows::{CHANNELS, OUTBOX, ROWS_PER_PAGE, decode};
 use crate::txn::Txn;

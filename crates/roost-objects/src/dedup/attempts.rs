@@ -206,7 +206,7 @@ impl Attempts {
         attempts.filter(move |attempt| Some(attempt.id) != after)
     }
 
-    /// A confined object is leaving or being deleted, so its sites no longer bound this shard's copies.
+    /// A confined object has left or been deleted, and its answers keep repairs within its sites.
     pub fn forget_in_time(&mut self, now: Instant, object: &ObjectKey) {
         self.swept.insert(object.stable_hash());
         self.sweep_at.get_or_insert(now + SWEPT_EVERY);

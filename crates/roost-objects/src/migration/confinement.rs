@@ -1,7 +1,7 @@
 //! Keeps every copy of a confined object within its sites.
 //!
 //! A shard takes such an object only if all its members lie within them, and while it has the
-//! object, repair may pick new members only there.
+//! object or anything that it has left, repair may pick new members only there.
 
 use roost_api::runtime::Failure;
 use roost_types::cluster::ClusterMap;

@@ -141,9 +141,6 @@ impl Migrations<'_, '_> {
         self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
         disarm(self.txn, object);
         note_ages_of_keys(self.txn, self.log_ages, object);
-        if !confined_to.is_empty() {
-            self.attempts.forget_in_time(self.txn.cx.now.instant, &object.key);
-        }
         // The next owner runs it on from here, even if its own time is earlier.
         object.header.time = object.time(self.txn.cx.now.wall);
         let move_number = object.header.move_number.next();
@@ -161,6 +158,7 @@ impl Migrations<'_, '_> {
             Handoff { object: object.key.clone(), header, transfer, chunk, horizon, reason };
         let via =
             self.channels.send_record(self.txn, shard, &ChannelRecord::Arrive(Box::new(handoff)));
+        self.linger(&object.key, &object.header.confined_to, Some((shard, via.seq)));
         let location = Location { shard, move_number, via: Some(via) };
         announce(self.txn, self.channels, object.key.clone(), location);
         // A newborn leaves from its registrar, whose entry is all the pointer that it needs.

@@ -12,6 +12,7 @@ mod claim;
 mod confinement;
 mod exposure;
 mod handoff;
+mod lingering;
 mod newborns;
 mod pages;
 mod place;
@@ -24,6 +25,7 @@ mod times;
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use roost_raft::Leader;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::ids::{LogIndex, ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Operation, Request};
@@ -37,6 +39,8 @@ use self::exposure::Exposures;
 pub use self::exposure::former_holders;
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
+use self::lingering::Lingering;
+pub use self::lingering::lingering_sites;
 pub use self::newborns::NewbornStep;
 use self::newborns::Newborns;
 pub use self::place::shard_in;
@@ -72,13 +76,20 @@ pub struct MigrationState {
     transfers: BTreeMap<ObjectKey, Transfer>,
     misses: RecentMisses,
     newborns: Newborns,
+    lingering: Lingering,
     pub exposures: Exposures,
 }
 
 impl MigrationState {
-    pub fn new(now: Instant) -> Self {
+    pub fn load(log: &Leader<'_>, now: Instant) -> Self {
         let (transfers, misses, newborns) = Default::default();
-        Self { transfers, misses, newborns, exposures: Exposures::new(now) }
+        Self {
+            transfers,
+            misses,
+            newborns,
+            lingering: Lingering::load(log, now),
+            exposures: Exposures::new(now),
+        }
     }
 
     pub fn transfer(&self, key: &ObjectKey) -> Option<&Transfer> {
@@ -102,7 +113,12 @@ impl MigrationState {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.transfers.values().map(Transfer::wake_at).chain(self.newborns.wake_at()).min()
+        self.transfers
+            .values()
+            .map(Transfer::wake_at)
+            .chain(self.newborns.wake_at())
+            .chain(self.lingering.wake_at())
+            .min()
     }
 
     /// The requests that wait for a move to end.

@@ -190,6 +190,7 @@ impl Migrations<'_, '_> {
         self.budget.lock().has_room_for_transfer()
             && !self.state.transfers.contains_key(&object.key)
             && !self.txn.cx.clock.is_late()
+            && (!object.header.confined_to.is_empty() || !self.lingers(&object.key))
     }
 
     /// `None` if the order must [wait](Self::park) for a move. It then follows the object, and is
@@ -203,6 +204,9 @@ impl Migrations<'_, '_> {
             return None;
         }
         let names_site = placement.site.is_some();
+        if placement.confine.as_ref().is_some_and(Vec::is_empty) {
+            self.stop_lingering(&object.key);
+        }
         let destination = match self.destination(object, placement) {
             Ok(destination) => destination,
             Err(failure) => return Some(Err(failure)),

@@ -110,6 +110,7 @@ impl Migrations<'_, '_> {
 
     pub fn discard_staged_copy(&mut self, key: &ObjectKey) {
         let Some(staging) = self.staging(key) else { return };
+        self.linger(key, &staging.confined_to, None);
         count_confinement(self.txn, &staging.confined_to, -1);
         let space = Space::from(key);
         let mut patch = Patch::clearing(b"");

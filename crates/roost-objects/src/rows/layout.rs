@@ -115,7 +115,7 @@ pub static OUTBOX: Space = space(b"D");
 /// Object key: a copy of it is going out.
 pub static TRANSFERS: Space = space(b"E");
 
-/// A set of sites: how many objects here are confined to it.
+/// A set of sites: how many objects here are confined to it, or [linger](LINGERING).
 pub static CONFINEMENTS: Space = space(b"F");
 
 /// The empty key: how many slots have come and gone.
@@ -130,6 +130,12 @@ pub const UNADDRESSED: &[u8] = b"?";
 
 /// The empty key: an entry that is older than the least lifetime of an idempotency key.
 pub static OLD_THROUGH: Space = space(b"L");
+
+/// Object key: what it has left here that keeps its confinement in force. From disk format 7 on.
+pub static LINGERING: Space = space(b"M");
+
+/// The empty key: no object has timers that a delete under release 0.3.0 left. From disk format 7 on.
+pub static OLD_TIMERS_SWEPT: Space = space(b"O");
 
 /// The hash of an object's key: it is here, and its registrar is not.
 pub static RESIDENTS: Space = space(b"N");

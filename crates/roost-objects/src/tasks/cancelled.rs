@@ -18,7 +18,7 @@ use crate::object::Object;
 use crate::rows::{PatchExt, RowsExt, TASK, TIMER, TaskId, decode};
 
 /// Removing this many takes about one slice of background work.
-const TIMERS_REMOVED_AT_ONCE: usize = 128;
+pub(super) const TIMERS_REMOVED_AT_ONCE: usize = 128;
 
 /// A [`Task::ReviewFailed`] with this `after` is a step of a sweep. No work has a higher id, so a release
 /// that knows no sweeps can read the task, and does nothing for it.
@@ -62,7 +62,7 @@ impl Tasks<'_, '_> {
         }
     }
 
-    fn plan_sweep_step(&mut self, object: &mut Object) -> TaskId {
+    pub(super) fn plan_sweep_step(&mut self, object: &mut Object) -> TaskId {
         self.schedule_after(object, 2 * SLICE, &Task::ReviewFailed { after: SWEEP }, None)
     }
 

@@ -20,6 +20,8 @@ pub struct AbandonedWrites {
     pub shard: ShardId,
     pub last: LogPosition,
     pub entries: Vec<WriteSet>,
+    /// It had applied earlier ones too, and its log no longer has them.
+    pub is_cut_short: bool,
 }
 
 /// The [hub](super::Hub) acts on a replica's outputs in their order. It is safe for it to be late.

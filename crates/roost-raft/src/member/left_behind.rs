@@ -66,7 +66,14 @@ impl Member {
         };
         let indexes = (log.base_index().0 + 1..=last.index.0).map(LogIndex);
         let entries = Vec::from_iter(indexes.filter_map(abandoned));
-        (!entries.is_empty()).then_some(AbandonedWrites { shard, last, entries })
+        let base = log.position(log.base_index());
+        let is_cut_short = base.is_some_and(|it| (it.term, it.index) > best_of_witnesses);
+        (is_cut_short || !entries.is_empty()).then_some(AbandonedWrites {
+            shard,
+            last,
+            entries,
+            is_cut_short,
+        })
     }
 
     fn waivers_missed_after<'a>(

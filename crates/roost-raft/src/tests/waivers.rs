@@ -1,5 +1,7 @@
 //! Recoveries without nodes that are away, and what those nodes do when they return.
 
+use std::time::Duration;
+
 use roost_storage::MemoryDisk;
 
 use super::membership::await_members;
@@ -90,12 +92,15 @@ fn nodes_that_are_left_out_count_with_emptied_disks() {
 
 /// Only `AWAY` and two nodes whose disks then go back have the last writes.
 fn recover_with_too_many_old_disks(sites: usize) -> (Rig, u64) {
-    let mut rig = Rig::serving(sites, 1, 1);
+    recover_after_losing(Rig::serving(sites, 1, 1), ms(400))
+}
+
+fn recover_after_losing(mut rig: Rig, writing: Duration) -> (Rig, u64) {
     rig.write_for(ms(100));
     rig.run_for(ms(100));
     let old = [0, 1].map(|node| (node, rig.machine(node).disk.clone()));
     [2, 3].into_iter().for_each(|node| rig.crash(node));
-    rig.write_for(ms(400));
+    rig.write_for(writing);
     rig.run_for(ms(700));
     let lost = *rig.acknowledged.last().unwrap();
     rig.acknowledged.clear();
@@ -125,6 +130,19 @@ fn a_node_with_writes_that_the_shard_has_lost_keeps_them_and_never_counts() {
         rig.row_bytes = row_bytes;
         rig.write_for(writing);
         assert_keeps_its_fork(rig, lost);
+    }
+}
+
+#[test]
+fn it_says_so_if_its_log_no_longer_has_them_all() {
+    for (writing, row_bytes, is_cut_short) in [(ms(400), 8, false), (ms(12_000), 4000, true)] {
+        let mut rig = Rig::serving(5, 1, 1);
+        rig.row_bytes = row_bytes;
+        let (mut rig, _) = recover_after_losing(rig, writing);
+        reconnect(&mut rig);
+        rig.run_until(ms(5000), |rig| rig.process(AWAY).unwrap().shards.forked().is_some());
+        let abandoned = rig.process(AWAY).unwrap().shards.abandoned_writes();
+        assert_eq!(abandoned[0].is_cut_short, is_cut_short);
     }
 }
 

@@ -64,6 +64,40 @@ async fn an_export_has_no_data_of_a_later_release_than_its_own() {
 }
 
 #[tokio::test]
+async fn nor_has_it_a_release_from_after_its_data() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    // A silent node holds the export up for 3 s between its cut and its next look at the configuration.
+    cluster.send_signal(4, Signal::STOP);
+    let pay_and_deploy = async || {
+        let mut fields = String::new();
+        for number in 0.. {
+            pay(
+                &cluster,
+                &format!("payer-{number}@{}", cluster.nodes[0].site),
+                json!({"cents": 1}),
+            )
+            .await;
+            fields += &format!("field{number} = list(t.int());");
+            cluster.deploy(&account("", &fields), &[]).await.unwrap();
+        }
+    };
+    let outcome = tokio::select! {
+        export = cluster.run(&["export", "--partial", "-"]) => export,
+        () = pay_and_deploy() => unreachable!(),
+    };
+    cluster.send_signal(4, Signal::CONT);
+    match outcome {
+        Ok(export) => {
+            let mut deployed = (0..).take_while(|it| export.contains(&format!("\"field{it}\"")));
+            assert!(deployed.all(|it| export.contains(&format!("payer-{it}@"))), "{export}");
+        }
+        Err(refusal) => assert!(refusal.contains("--accept later-release"), "{refusal}"),
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn a_plain_export_has_just_the_items_of_a_list_that_awaits_a_migration() {
     let cluster = Cluster::start(&[]).await;
     cluster.deploy(&account("", ""), &[]).await.unwrap();

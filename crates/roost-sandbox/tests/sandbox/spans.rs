@@ -161,8 +161,7 @@ async fn an_import_brings_no_object_while_a_running_node_lacks_its_spans() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_file_of_one_class_from_0_3_0_leaves_an_object_its_span() {
+async fn a_file_from_0_3_0_is_refused_until_its_unknown_spans_are_accepted() {
     let cluster = Cluster::start(&[]).await;
     cluster.deploy(&basket(60), &[]).await.unwrap();
     fill(&cluster, "early").await;
@@ -181,12 +180,12 @@ async fn known_bug_a_file_of_one_class_from_0_3_0_leaves_an_object_its_span() {
     let digest = ring::digest::digest(&ring::digest::SHA256, lines.as_bytes());
     let sha256 = String::from_iter(digest.as_ref().iter().map(|byte| format!("{byte:02x}")));
     std::fs::write(&file, format!("{lines}{}\n", json!({"objects": 1, "sha256": sha256}))).unwrap();
-    restored.run(&["import", &file]).await.unwrap();
+    let refusal = restored.run(&["import", &file]).await.unwrap_err();
+    assert!(refusal.contains("--accept unknown-expiry") && !is_full(&restored, "early").await);
+    restored.deploy(&basket(24 * 60), &[]).await.unwrap();
+    restored.run(&["import", &file, "--accept", "unknown-expiry"]).await.unwrap();
     restored.resume().await;
-    fill(&restored, "late").await;
     restored.skip_two_hours().await;
-    until("the late one has had its hour", async || !is_full(&restored, "late").await).await;
-    let is_kept = is_full(&restored, "early").await;
+    assert!(is_full(&restored, "early").await);
     restored.stop().await;
-    assert!(is_kept, "KNOWN BUG: the file does not say which releases ran");
 }

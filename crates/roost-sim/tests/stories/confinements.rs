@@ -4,9 +4,9 @@ use std::iter::successors;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_core::ids::{NodeId, ObjectKey};
-use roost_core::request::{Operation, Placement};
-use roost_sdk::runtime::{Direction, Rows};
+use roost_core::ids::{NodeId, ObjectKey, ShardId};
+use roost_core::request::{IdempotencyKey, Operation, Placement, Request};
+use roost_sdk::runtime::{Call, Direction, Rows};
 use roost_sdk::{App, Cell, State, class};
 use roost_sim::{Class, Object, Sim, object_key, plain_request, secs};
 use serde_json::json;
@@ -189,15 +189,67 @@ fn a_later_repair_copies_no_answer_of_a_confined_object_that_has_gone() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_repair_that_was_waiting_copies_no_answer_of_a_confined_object_that_has_gone() {
+fn a_repair_that_was_waiting_copies_no_answer_of_a_confined_object_that_has_gone_and_then_ends() {
+    let (mut sim, wallet) = with_a_waiting_repair();
+    let (gateway, shard) = (sim.node("nyc1"), inspect(&mut sim, &wallet).shard);
+    write(&mut sim, gateway, &wallet, "keep", json!({"card": CARD}));
+    delete(&mut sim, &wallet);
+    assert!(!card_reaches_london(&mut sim));
+    assert!(has_a_member_in_london(&sim, shard));
+}
+
+#[test]
+fn nor_does_one_that_replaces_the_leader_which_saw_it_go() {
+    for take_away in [move_next_door, delete] {
+        let (mut sim, wallet) = with_a_confined_wallet();
+        let (leader, shard) = (sim.owner(&wallet).unwrap(), inspect(&mut sim, &wallet).shard);
+        take_away(&mut sim, &wallet);
+        sim.crash(leader);
+        assert!(!card_reaches_london(&mut sim));
+        assert!(has_a_member_in_london(&sim, shard));
+    }
+}
+
+fn with_a_waiting_repair() -> (Sim, ObjectKey) {
     let (mut sim, wallet) = with_a_confined_wallet();
     sim.crash(sim.node("nyc5"));
     sim.run_for(secs(60));
-    let gateway = sim.node("nyc1");
-    write(&mut sim, gateway, &wallet, "keep", json!({"card": CARD}));
-    delete(&mut sim, &wallet);
-    assert!(!card_reaches_london(&mut sim), "KNOWN BUG: the shard is freed as the object goes");
+    (sim, wallet)
+}
+
+fn has_a_member_in_london(sim: &Sim, shard: ShardId) -> bool {
+    let holds = |id| sim.core(id).unwrap().shards().held_whole().any(|it| it == shard);
+    nodes_in(sim, "lon").into_iter().any(holds)
+}
+
+#[test]
+fn the_keyed_answers_of_a_deleted_object_stay_inside_until_they_expire_or_an_order_frees_them() {
+    for is_freed in [false, true] {
+        let (mut sim, wallet) = with_a_waiting_repair();
+        let (gateway, shard) = (sim.node("nyc1"), inspect(&mut sim, &wallet).shard);
+        let keep = |card: &str| {
+            let args = json!({"card": card}).to_string().into();
+            plain_request(&wallet, Operation::Write(Call { method: "keep".into(), args }))
+        };
+        let key = Some(IdempotencyKey { text: "a key".into(), sequence: 0 });
+        answer(&mut sim, gateway, Request { key, ..keep(CARD) }).result.unwrap();
+        delete(&mut sim, &wallet);
+        // Its next user would draw the id to London.
+        let abroad = sim.node("lon1");
+        for _ in 0..50 {
+            answer(&mut sim, abroad, keep("another")).result.unwrap();
+        }
+        assert!(!card_reaches_london(&mut sim));
+        if is_freed {
+            place(&mut sim, &wallet, Placement { confine: Some(vec![]), ..Placement::default() })
+                .result
+                .unwrap();
+            assert!(card_reaches_london(&mut sim));
+        } else {
+            assert!(sim.run_until(secs(40 * 60), |sim| has_a_member_in_london(sim, shard)));
+            assert!(!card_reaches_london(&mut sim));
+        }
+    }
 }
 
 #[test]

@@ -4,7 +4,27 @@ use anyhow::{Result, ensure};
 
 use super::filling::Filling;
 use crate::backup::format::{Header, Partial};
+use crate::doubts::{Doubt, Doubts};
 use crate::output::printable;
+
+const NOT_ONE_CUT: &str = "this file is from an earlier release and is not one cut: its objects \
+    are from different moments. A message between two of them may be lost or delivered twice, and \
+    an effect may run again under a new key. Check the work that was under way when it was taken";
+
+/// What a file from an earlier release does not say.
+pub fn settle_doubts(header: &Header, doubts: &Doubts) -> Result<()> {
+    if header.cut.is_none() {
+        doubts.raise(Doubt::TornCut, NOT_ONE_CUT);
+    }
+    for (tenant, _) in header.apps.iter().filter(|(_, app)| app.has_unknown_spans()) {
+        let reason = format!(
+            "the file does not say which releases of `{tenant}` ran. If one had a longer `expireAfter` \
+             than the one that runs them here, its objects will expire early: deploy that span first"
+        );
+        doubts.raise(Doubt::UnknownExpiry, reason);
+    }
+    doubts.settle()
+}
 
 /// Names each loss.
 pub fn require_accepted(

@@ -19,6 +19,7 @@ use anyhow::Result;
 use roost_client::Target;
 
 use super::put_back;
+use crate::doubts::Doubts;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,9 +62,9 @@ pub struct Args {
     rehearsal: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     match args.only.is_empty() {
         false => only::import(&args).await,
-        true => whole::import(&args).await,
+        true => whole::import(&args, doubts).await,
     }
 }

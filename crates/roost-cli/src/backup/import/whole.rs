@@ -25,16 +25,13 @@ use crate::backup::format::{Header, Reader};
 use crate::backup::put_back::{Options, Timers, require_finished_upgrade, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
+use crate::doubts::Doubts;
 use crate::output::{cannot_use_temp_dir, date, printable};
 use crate::remote::Remote;
 
 const NOTHING_IMPORTED: &str = "nothing was imported";
 
-const NOT_ONE_CUT: &str = "This file is from an earlier release and is not one cut: its objects \
-    are from different moments. A message between two of them may be lost or delivered twice, and \
-    an effect may run again under a new key. Check the work that was under way when it was taken.";
-
-pub async fn import(args: &Args) -> Result<()> {
+pub async fn import(args: &Args, doubts: &Doubts) -> Result<()> {
     let options = &args.options;
     ensure!(
         !options.replace && options.if_version.is_none(),
@@ -71,9 +68,7 @@ pub async fn import(args: &Args) -> Result<()> {
         fresh::require(&remote, &file, args.abandon_unfinished).await.context(NOTHING_IMPORTED)?;
     let restored = shutting::choose(&remote, &tenants, &file, args.rehearsal).await;
     let restored = restored.context(NOTHING_IMPORTED)?;
-    if header.cut.is_none() {
-        eprintln!("{NOT_ONE_CUT}");
-    }
+    losses::settle_doubts(&header, doubts).context(NOTHING_IMPORTED)?;
     let accepts_loss = args.accept_loss || remote.config.is_importing(file.id);
     losses::require_accepted(&header, filling.as_ref(), accepts_loss).context(NOTHING_IMPORTED)?;
     let mut shards = Shards::find(remote).await?;

@@ -207,7 +207,8 @@ async fn an_export_of_format_1_is_restored_with_a_notice_and_its_effect_keeps_it
     const KEY: &str = "8bf9b68bd60d30ddc006b08d2497f908";
     let payments = PaymentServer::start(1).await;
     let cluster = cluster_that_pays_at(&payments).await;
-    let notice = cluster.roost(&["import", FILE]).await.remarks();
+    assert!(cluster.roost(&["import", FILE]).await.error().contains("--accept torn-cut"));
+    let notice = cluster.roost(&["import", FILE, "--accept", "torn-cut"]).await.remarks();
     cluster.resume().await;
     assert!(notice.contains("is not one cut") && notice.contains("Imported 5 "), "{notice}");
 

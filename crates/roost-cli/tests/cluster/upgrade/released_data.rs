@@ -127,7 +127,15 @@ async fn import_export(release: &str) {
     let (recorded, mut cluster) = (unpack(release), Cluster::empty());
     cluster.init().await;
     start_at_time_of(&mut cluster, recorded.path()).await;
-    cluster.roost(&["import", recorded.path().join("export.jsonl").to_str().unwrap()]).await.ok();
+    cluster
+        .roost(&[
+            "import",
+            recorded.path().join("export.jsonl").to_str().unwrap(),
+            "--accept",
+            "torn-cut,unknown-expiry",
+        ])
+        .await
+        .ok();
     cluster.resume().await;
     assert_is_whole(&cluster).await;
 }

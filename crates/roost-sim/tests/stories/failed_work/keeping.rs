@@ -149,36 +149,51 @@ fn a_delete_leaves_none_of_many_timers_listed_or_stored() {
 }
 
 /// Of the book's 2,000 timers, only one has kept its name.
-fn cluster_with_timers_as_0_3_0_left_them() -> Sim {
+fn cluster_with_timers_as_0_3_0_left_them(is_upgraded: bool) -> Sim {
     let mut sim = cluster_of(good());
     tell(&mut sim, &book(), "fill_agenda", json!({}));
     let mut backup = sim.export();
     for page in backup.objects.values_mut().flatten() {
         page.rows.retain(|(row, _)| !row.starts_with(b"t") || row == "t7");
     }
-    let mut sim = sim.into_successor(&roost_sim::metros(&[5]), secs(5));
+    let mut sim = match is_upgraded {
+        true => sim.into_successor(&roost_sim::metros(&[5]), secs(5)),
+        false => Sim::before_finish_upgrade(roost_sim::Seed(1), &roost_sim::metros(&[5])),
+    };
     deploy(&mut sim, good());
     sim.import(&backup);
     sim
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_timers_that_a_delete_under_0_3_0_left_go_before_they_are_due() {
-    let mut sim = cluster_with_timers_as_0_3_0_left_them();
+fn timers_that_a_delete_under_0_3_0_left_go_at_an_import_or_after_the_upgrade() {
+    let mut sim = cluster_with_timers_as_0_3_0_left_them(true);
     sim.run_for(secs(60));
+    assert_eq!(stored_tasks(&sim), 1);
+
+    let mut sim = cluster_with_timers_as_0_3_0_left_them(false);
+    let owner = sim.owner(&book()).unwrap();
+    sim.crash(owner);
+    sim.restart(owner);
+    sim.run_for(secs(60));
+    assert!(stored_tasks(&sim) > 1000);
+    sim.put_new_wire_version_in_force();
+    sim.run_for(secs(60));
+    assert_eq!(stored_tasks(&sim), 1);
+}
+
+fn stored_tasks(sim: &Sim) -> usize {
     let shards = sim.core(sim.owner(&book()).unwrap()).unwrap().shards();
     let spaces =
         shards.readable().map(|it| shards.storage().shard_view(it).space(&(&book()).into()));
     let everything = (Bound::Unbounded, Bound::Unbounded);
     let rows = spaces.flat_map(|it| it.scan(everything, Direction::Ascending, usize::MAX));
-    let tasks = rows.filter(|(row, _)| row.starts_with(b"a")).count();
-    assert!(tasks <= 1, "KNOWN BUG: no sweep was begun for them");
+    rows.filter(|(row, _)| row.starts_with(b"a")).count()
 }
 
 #[test]
 fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
-    let mut sim = cluster_with_timers_as_0_3_0_left_them();
+    let mut sim = cluster_with_timers_as_0_3_0_left_them(false);
     let rows = sim.export().objects.remove(&book()).unwrap().into_iter().flat_map(|it| it.rows);
     assert_eq!(rows.filter(|(row, _)| row.starts_with(b"a")).count(), 1);
 }
