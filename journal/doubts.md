@@ -30,7 +30,7 @@ Earlier entries had weighed only two answers to each: refuse, and leave the oper
 
 - **A lost shard or a missing file.** The reader used to guess from the shape of the gap. Now the cut's own charter says which store the shard sent to, and only that store's loss explains it. Two absences need no store: a log that ends, and one that begins later than retention could have reached. The second also mends the export of a time at which a metro had yet to join a restarted backup.
   A shard whose *last* files are gone still looks like one that stopped. The export names it as missing.
-- **Confining.** The command inspects the object before the order, and again after it if it was empty. We weighed refusing in the node, which would cover HTTP too. But programs that confine over HTTP as the manual says would then break in the middle of a rolling upgrade, so that order still accepts old bytes, and the manual says so.
+- **Confining.** The node that takes the order inspects the object first, and again afterwards if it was empty. Our first version did that in the command, to spare programs that confine over HTTP. But that left those with the very hole, and needed an admin's token. The acceptance is in the URL's query, since 0.4.0 refuses a body with a member that it does not know.
 - **A later release than the data.** The export [had stopped](bugs/other-tenants-deploys-fail-export.md) cutting again after a deploy, since a busy tenant could make it fail. It now compares only the running releases of the tenants that it exports, and ends in a doubt after 20 s, not in a flat failure.
 - **`abandoned-writes/`** begins with a line that says so if the log had dropped the oldest. We did not keep more log: those writes were applied, so `set-aside/` has their outcome.
 - **Timers that 0.3.0 left.** Each shard walks its alarms once after `finish-upgrade`. A walk alone would miss an import, or an object that moves to a shard which has finished, so those are looked at as they come.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use roost_client::{Client, Cluster, Method, Object, Placement};
+use anyhow::{Result, ensure};
+use roost_client::{Object, Placement};
 use roost_core::owner::Inspection;
 
 use super::inspect::describe_move;
@@ -45,72 +45,42 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
     let client = object.connect().await?;
-    let sites = placement.confine.as_deref().unwrap_or_default();
-    let is_empty = match shuts_out_a_site(&client, sites).await? {
-        true => check_past(&object, &client, sites, doubts).await?,
-        false => false,
-    };
-    place(&object, object.on(&client), &placement).await?;
-    if is_empty && has_contents(&object.on(&client).inspect().await?) {
-        let reason =
-            format!("{object} is confined now, but its first write may have come before that");
-        doubts.raise(Doubt::OldBytes, reason);
-        doubts.settle()?;
-    }
+    place(&object, object.on(&client), &placement, doubts).await?;
     println!("{object} is {}.", outcome.join(", "));
     Ok(())
 }
 
-async fn shuts_out_a_site(client: &Client, sites: &[String]) -> Result<bool> {
-    if sites.is_empty() {
-        return Ok(false);
-    }
-    let cluster: Cluster = client.request(Method::GET, "/v1/cluster", &()).await?;
-    Ok(cluster.nodes.iter().any(|node| !sites.contains(&node.site)))
-}
-
-/// Fails if the object may have had data outside the sites: logs and tables keep rows that have been
-/// removed. Says whether it passes only for being empty so far.
-async fn check_past(
-    name: &Named,
-    client: &Client,
-    sites: &[String],
-    doubts: &Doubts,
-) -> Result<bool> {
-    let is_within =
-        |before: &[String]| !before.is_empty() && before.iter().all(|it| sites.contains(it));
-    let why = match name.on(client).inspect::<Inspection>().await {
-        Ok(found) if is_within(&found.confined_to) => return Ok(false),
-        Ok(found) if !has_contents(&found) => return Ok(true),
-        Ok(_) => format!("{name} has data"),
-        Err(error) if error.problem().is_some_and(|it| it.status == 403) => {
-            format!("only an admin can see whether {name} has data")
-        }
-        Err(error) => return Err(error).with_context(|| format!("cannot inspect {name}")),
-    };
-    let reason = format!(
-        "{why}, whose bytes would stay in files outside those sites until they are overwritten"
-    );
-    doubts.raise(Doubt::OldBytes, reason);
-    doubts.settle().map(|()| false)
-}
-
-fn has_contents(object: &Inspection) -> bool {
-    object.exists || object.has_work == Some(true)
-}
-
 /// Gives the order, and again for as long as its move gets further than it has ever been.
-async fn place(name: &Named, object: Object<'_>, placement: &Placement) -> Result<()> {
-    let mut seen = Seen::default();
+async fn place(
+    name: &Named,
+    object: Object<'_>,
+    placement: &Placement,
+    doubts: &Doubts,
+) -> Result<()> {
+    let (mut seen, mut accepts_old_bytes) = (Seen::default(), false);
     loop {
         let furthest = seen.furthest_bytes;
+        let order = async {
+            match accepts_old_bytes {
+                true => object.place_accepting_old_bytes(placement).await,
+                false => object.place(placement).await,
+            }
+        };
         let error = tokio::select! {
-            placed = object.place(placement) => match placed {
+            placed = order => match placed {
                 Ok(()) => return Ok(()),
                 Err(error) => error,
             },
             never = seen.follow(name, &object) => match never {},
         };
+        if let Some(problem) =
+            error.problem().filter(|it| it.code == "old_bytes" && !accepts_old_bytes)
+        {
+            doubts.raise(Doubt::OldBytes, &problem.detail);
+            doubts.settle()?;
+            accepts_old_bytes = true;
+            continue;
+        }
         if error.problem().is_some_and(|problem| problem.code == "still_exposed") {
             return Err(error.into());
         }

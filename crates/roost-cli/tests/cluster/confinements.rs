@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use roost_client::Placement;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
@@ -24,6 +25,18 @@ async fn confining_an_object_with_data_returns_only_once_no_copy_can_be_outside(
     // Only a new leader, which cannot know, begins the count again.
     let has_new_leader = cluster.names().iter().any(|it| cluster.log(it).contains("stepping down"));
     assert!(inspection["exposed_for_ms"] == 0 || has_new_leader, "{inspection}");
+}
+
+#[tokio::test]
+async fn a_server_must_accept_old_bytes_too() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    put(&client, "private", 1).await;
+    let confine = Some(LONDON.split(',').map(Into::into).collect());
+    let (object, order) =
+        (client.object("register", "private"), Placement { confine, ..Placement::default() });
+    assert_eq!(object.place(&order).await.unwrap_err().problem().unwrap().code, "old_bytes");
+    object.place_accepting_old_bytes(&order).await.unwrap();
 }
 
 #[tokio::test]

@@ -145,13 +145,25 @@ impl<'a> Object<'a> {
 
     /// Deletes the object, and returns the version at which it is gone.
     pub async fn delete(&self) -> Result<u64, Error> {
-        self.order(Method::DELETE, "/v1/objects", None).await
+        self.order(Method::DELETE, ("/v1/objects", ""), None).await
     }
 
     /// Moves, pins or confines the object, and returns once that is done. A move that keeps advancing
     /// may take longer than the client's patience.
     pub async fn place(&self, placement: &Placement) -> Result<(), Error> {
-        self.order(Method::PUT, "/v1/placement", encode(placement)?.as_deref()).await.map(drop)
+        self.place_with(placement, "").await
+    }
+
+    /// As [`Self::place`], which refuses with `old_bytes` to confine an object that has data: files
+    /// outside the sites keep its bytes until they are overwritten.
+    pub async fn place_accepting_old_bytes(&self, placement: &Placement) -> Result<(), Error> {
+        self.place_with(placement, "?accept=old-bytes").await
+    }
+
+    async fn place_with(&self, placement: &Placement, query: &str) -> Result<(), Error> {
+        self.order(Method::PUT, ("/v1/placement", query), encode(placement)?.as_deref())
+            .await
+            .map(drop)
     }
 
     /// The object's owner, size, timers, demand and moves. Needs an admin token.
@@ -166,11 +178,13 @@ impl<'a> Object<'a> {
     async fn order(
         &self,
         method: Method,
-        prefix: &str,
+        (prefix, query): (&str, &str),
         body: Option<&RawValue>,
     ) -> Result<u64, Error> {
         let (http, loan) = (&self.client.0.http, &self.client.0.keys.lend(self.key));
-        let (method, path) = (&method, &path_of(prefix, &[self.class, self.id]));
+        let mut path = path_of(prefix, &[self.class, self.id]);
+        path.push_str(query);
+        let (method, path) = (&method, &path);
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let (key, sequence) = (&loan.key(), Some(loan.sequence));

@@ -123,7 +123,12 @@ pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
     let confine = confine.map(|names| names.into_iter().map(named).collect()).transpose()?;
     let order =
         request_of(exchange, &grant, object, Operation::Place(Placement { site, pin, confine }))?;
-    let ended = Box::pin(placing::carry_out(&exchange.node, &exchange.place, order)).await?;
+    // It is in the query, where a node of release 0.4.0 passes over it.
+    let query = exchange.head.uri.query().unwrap_or_default();
+    let accepts_old_bytes = query.split('&').any(|it| it == "accept=old-bytes");
+    let ended =
+        Box::pin(placing::carry_out(&exchange.node, &exchange.place, order, accepts_old_bytes))
+            .await?;
     Ok(reply(&exchange.node, ended))
 }
 

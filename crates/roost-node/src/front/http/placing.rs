@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use roost_core::ids::{NodeId, ShardId};
+use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::Inspection;
 use roost_core::request::{Operation, Outcome, Placement, Request, SendTime};
 use tokio::time::{sleep, timeout};
@@ -39,19 +39,41 @@ impl From<Inspection> for OrderState {
 }
 
 /// Succeeds once the object is in place, and no copy of it is left outside a confinement that it names.
-pub async fn carry_out(node: &Front, place: &Place, order: Request) -> Result<Ended, Problem> {
+/// Logs and tables keep rows that have been removed, so it confines data only if it `accepts_old_bytes`.
+pub async fn carry_out(
+    node: &Front,
+    place: &Place,
+    order: Request,
+    accepts_old_bytes: bool,
+) -> Result<Ended, Problem> {
     let _busy = place.busy();
     let inspect = || async {
         let inspection = catalog::inspect(&node.control, order.object.clone());
         timeout(INSPECTION_PATIENCE, inspection).await.ok()?.ok()
     };
+    let sites = confinement_that_shuts_out_a_site(node, &order.operation);
+    let mut must_stay_empty = false;
+    if let Some(sites) = sites.filter(|_| !accepts_old_bytes) {
+        let unknown = || Problem::new(503, "unavailable", "the object's owner does not answer");
+        let before = inspect().await.ok_or_else(unknown)?;
+        let is_named =
+            |name: &String| node.map().site_named(name).is_some_and(|it| sites.contains(&it));
+        must_stay_empty = before.confined_to.is_empty() || !before.confined_to.iter().all(is_named);
+        if must_stay_empty && has_contents(&before) {
+            return Err(old_bytes("the object has data"));
+        }
+    }
     let look = || async { inspect().await.map(OrderState::from) };
     let repeat =
         |sent| call::send(node, Some(place), Request { sent: Some(sent), ..order.clone() });
     let first = call::send(node, Some(place), order.clone())?.await;
     let ended = repeat_while_moving(first, repeat, look).await?;
-    if ended.result.is_ok() && shuts_out_a_site(node, &order.operation) {
+    if ended.result.is_ok() && sites.is_some() {
         let inspection = inspect().await.ok_or_else(still_exposed)?;
+        if must_stay_empty && has_contents(&inspection) {
+            let why = "the object is confined, but it may have been written just before";
+            return Err(old_bytes(why).with_outcome(Outcome::Unknown));
+        }
         sleep(Duration::from_millis(inspection.exposed_for_ms)).await;
         require_current(node, inspection.former_holders).await?;
     }
@@ -115,9 +137,22 @@ where
     Ok(ended)
 }
 
-fn shuts_out_a_site(node: &Front, order: &Operation) -> bool {
-    matches!(order, Operation::Place(Placement { confine: Some(sites), .. })
-        if !sites.is_empty() && node.map().site_ids().any(|site| !sites.contains(&site)))
+fn confinement_that_shuts_out_a_site<'a>(
+    node: &Front,
+    order: &'a Operation,
+) -> Option<&'a [SiteId]> {
+    let Operation::Place(Placement { confine: Some(sites), .. }) = order else { return None };
+    (!sites.is_empty() && node.map().site_ids().any(|it| !sites.contains(&it))).then_some(sites)
+}
+
+fn has_contents(object: &Inspection) -> bool {
+    object.exists || object.has_work == Some(true)
+}
+
+fn old_bytes(why: &str) -> Problem {
+    let detail =
+        format!("{why}, and files outside those sites keep its bytes until they are overwritten");
+    Problem::new(409, "old_bytes", detail)
 }
 
 fn still_exposed() -> Problem {
