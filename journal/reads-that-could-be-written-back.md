@@ -51,8 +51,17 @@ A build with a [flattened `Option` that is never `None`](bugs/flattened-none-rea
 a map, a `Value`, an untagged enum, a boxed option, arguments, results, effects, and every type without `#[data]`.
 
 No schema shows the last, so the type is tried on a sample. A member of the wrong type would also have flagged lenient readers. A member given twice does not, since serde rejects that before any reader runs.
+The trial cannot see inside an untagged enum, which hides errors too, or a result, which need not be readable. Nor can it tell a required member from one with `default` and `skip_serializing_if`. `#[data]` covers all three.
 
 ## Evidence
 
 `write-back.test.ts` generates 24 pairs of TypeScript types, and `rollbacks.rs` takes Rust's forms through three builds, 60 seeds each. Both check that no read waits if the member is in no argument.
+
+On five real processes, 64 clients read 40 tickets from owners, snapshots and a route, and wrote each back. Meanwhile the app went through four rounds of a rollback, a killed node, a trial and a deploy. Each build ran once.
+
+| | Reads answered | Of those, without the member | Tickets that lost it |
+|---|---|---|---|
+| 0.4.0 | 11,961 | 11,523 | 40 |
+| Now | 2,860, and 776 were told to wait | 0 | 0 |
+
 Turns that meet no lacking member run no new code, except that a class past schema 1 with a tagged or flattened enum now parses and writes each row once more. That was not timed.

@@ -1,6 +1,7 @@
 //! No node runs a bundle whose SDK is older than 0.4.0, and its data outlasts that.
 
 use std::fs;
+use std::process::Stdio;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -8,8 +9,9 @@ use base64::engine::general_purpose::STANDARD;
 use roost_client::{Method, Target};
 use roost_sandbox::NoFetch;
 use serde_json::{Value, json};
+use tokio::process::Command;
 
-use crate::deployment::{Cluster, until};
+use crate::deployment::{Cluster, roost, until};
 use crate::support::{bundle, sandbox};
 
 const REFUSAL: &str = "its SDK is older than 0.4.0";
@@ -56,12 +58,21 @@ async fn age_live_release(cluster: &Cluster) -> String {
     cluster.releases().await["releases"][0]["release"].as_str().unwrap().into()
 }
 
-async fn assert_waits_for_a_deploy(cluster: &Cluster) {
+async fn until_no_node_runs_it(cluster: &Cluster) {
+    let all = Vec::from_iter(cluster.nodes.iter().map(|it| &it.name[..])).join(" ");
     until("the status says why", async || {
         let (Ok(said) | Err(said)) = cluster.run(&["status"]).await;
-        said.contains("The app of `default` does not load") && said.contains(REFUSAL)
+        said.contains(&format!("does not load on {all}, so its objects wait there: {REFUSAL}"))
     })
     .await;
+}
+
+async fn seats(cluster: &Cluster) -> u8 {
+    cluster.client.object("desk", "d").call("get", &()).await.unwrap().result
+}
+
+async fn assert_calls_wait(cluster: &Cluster) {
+    until_no_node_runs_it(cluster).await;
     let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
     let hasty = hasty.without_retries().build().unwrap();
     until("a call is told to wait", async || {
@@ -69,8 +80,6 @@ async fn assert_waits_for_a_deploy(cluster: &Cluster) {
         error.problem().is_some_and(|it| it.code == "old_build")
     })
     .await;
-    cluster.deploy(DESK, &[]).await.unwrap();
-    assert_eq!(cluster.client.object("desk", "d").call::<u8>("get", &()).await.unwrap().result, 2);
 }
 
 #[tokio::test]
@@ -81,13 +90,49 @@ async fn its_app_waits_for_a_deploy_even_after_an_import_and_no_rollback_returns
     let old = age_live_release(&cluster).await;
     let file = cluster.path("export").display().to_string();
     cluster.run(&["export", &file]).await.unwrap();
-    assert_waits_for_a_deploy(&cluster).await;
+    assert_calls_wait(&cluster).await;
+    cluster.deploy(DESK, &[]).await.unwrap();
+    assert_eq!(seats(&cluster).await, 2);
     let refusal = cluster.run(&["rollback", &old]).await.unwrap_err();
     assert!(refusal.contains(REFUSAL), "{refusal}");
 
     let restored = Cluster::start(&[]).await;
     restored.run(&["import", &file]).await.unwrap();
-    assert_waits_for_a_deploy(&restored).await;
+    until_no_node_runs_it(&restored).await;
+    restored.deploy(DESK, &[]).await.unwrap();
+    restored.resume().await;
+    assert_eq!(seats(&restored).await, 2);
     restored.stop().await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn a_node_does_not_start_beside_an_older_one_until_the_app_is_deployed_again() {
+    let mut cluster = Cluster::start_upgrading().await;
+    cluster.deploy(DESK, &[]).await.unwrap();
+    age_live_release(&cluster).await;
+    until_no_node_runs_it(&cluster).await;
+    let last = Command::new(std::env::var("ROOST_LAST").expect("scripts/test names the binary"));
+    let mut older = cluster.replace_binary(3, last).await;
+    // This release founded the cluster, so the disk has its format.
+    fs::remove_dir_all(cluster.path(&cluster.nodes[3].name).join("data")).unwrap();
+    let _older = older.stderr(Stdio::null()).spawn().unwrap();
+    let status = async |cluster: &Cluster| cluster.run(&["status"]).await.unwrap_or_else(|it| it);
+    until("the older node runs", async || status(&cluster).await.contains(" 0.4.0 ")).await;
+
+    let mut newer = cluster.replace_binary(4, roost()).await;
+    let refused = newer.output().await.unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert_eq!(refused.status.code(), Some(78), "{said}");
+    assert!(said.contains(&format!("the app of `default`: {REFUSAL}")), "{said}");
+
+    cluster.deploy(DESK, &[]).await.unwrap();
+    let mut newer = newer.stderr(Stdio::null()).spawn().unwrap();
+    until("it has caught up", async || {
+        assert_eq!(newer.try_wait().unwrap(), None, "it has refused again");
+        cluster.releases().await["nodes_behind"] == json!([])
+    })
+    .await;
     cluster.stop().await;
 }

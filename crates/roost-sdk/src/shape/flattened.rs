@@ -2,12 +2,14 @@
 //!
 //! A schema shows only optional members there, so the type is tried on a sample. serde rejects a member
 //! that is given twice, and a flattened option hides the error by reading `None`. If one optional member
-//! is enough to show that difference, the option requires no other.
+//! is enough to show that difference, the option requires no other. A map takes a key twice, so it is
+//! given an entry that cannot be read.
 
 use std::collections::BTreeMap;
 
 use super::ignored::{Rewrite, SPOILT};
-use super::{Member, Shape, is_long_array, text};
+use super::{Member, OTHER_MEMBERS, Shape, is_long_array, text};
+use crate::lossless::RAW_JSON;
 
 /// Puts the text of one part into a sample of the whole type.
 type Around<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -17,11 +19,22 @@ pub fn has_option_that_is_always_some(shape: &Shape, rewrite: Rewrite) -> bool {
 }
 
 fn search(shape: &Shape, around: Around, rewrite: Rewrite) -> bool {
+    let read = |json: Option<String>| rewrite(&json?);
+    // Unless something around this object hides all its errors.
+    let is_hidden = |sound, faulty| {
+        read(faulty).is_some_and(|faulty| read(sound).is_some_and(|it| it != faulty))
+            && read(around(SPOILT)).is_none()
+    };
+    let drops_entry = |sound, faulty: Option<String>, empty| {
+        read(faulty.clone()) == read(empty) && is_hidden(sound, faulty)
+    };
     match shape {
         Shape::Option(inner) => search(inner, around, rewrite),
         Shape::List { item, .. } => search(item, &|it| around(&format!("[{it}]")), rewrite),
         Shape::Map { value, .. } => {
-            search(value, &|it| around(&format!(r#"{{"1":{it}}}"#)), rewrite)
+            let with = |it: &str| around(&format!(r#"{{"1":{it}}}"#));
+            drops_entry(sample(value).and_then(|it| with(&it)), with(&unreadable()), around("{}"))
+                || search(value, &with, rewrite)
         }
         Shape::Tuple(items) => {
             let tried = if is_long_array(items) { &items[..1] } else { items };
@@ -45,15 +58,20 @@ fn search(shape: &Shape, around: Around, rewrite: Rewrite) -> bool {
                 all.extend(vec![(name.clone(), it.to_owned()); times]);
                 around(&text::object(all))
             };
-            let read = |times| rewrite(&with(&sample(&member.shape)?, times)?);
+            let sampled = |times| with(&sample(&member.shape)?, times);
             let is_optional = member.has_default || matches!(member.shape, Shape::Option(_));
-            let is_hidden = || read(2).is_some_and(|it| read(1).is_some_and(|once| it != once));
-            let is_hidden_outside = || around(SPOILT).and_then(|it| rewrite(&it)).is_some();
-            is_optional && is_hidden() && !is_hidden_outside()
+            is_optional && is_hidden(sampled(1), sampled(2))
+                || name == OTHER_MEMBERS
+                    && drops_entry(sampled(1), with(&unreadable(), 1), sampled(0))
                 || search(&member.shape, &|it| with(it, 1), rewrite)
         }),
         _ => false,
     }
+}
+
+/// Not even a `Value` reads this.
+fn unreadable() -> String {
+    format!(r#"[{{"{RAW_JSON}":0}}]"#)
 }
 
 /// A small value of the shape. It is null only if it must be.

@@ -49,7 +49,7 @@ struct Around<T> {
     inner: T,
 }
 
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
 struct Unmarked<T> {
     seat: u8,
     #[serde(flatten)]
@@ -81,7 +81,9 @@ fn a_flattened_option_is_refused_exactly_if_its_none_would_be_lost() {
         Option<Around<Extras>>
     );
     assert_judged!(Unmarked:
-        Option<Extras>, Option<Terse>, Box<Option<Extras>>, Option<Address>, Option<Tagged<u8>>
+        Option<Extras>, Option<Terse>, Box<Option<Extras>>, Option<Address>, Option<Tagged<u8>>,
+        Option<BTreeMap<String, u8>>, Option<BTreeMap<String, Value>>, Option<Value>,
+        Option<Unmarked<BTreeMap<String, Value>>>
     );
 }
 
@@ -106,6 +108,25 @@ fn a_reader_that_hides_errors_is_not_taken_for_one() {
     }
 
     assert!(!is_refused!(Lenient) && !is_refused!(Either));
+}
+
+#[test]
+fn nor_is_a_map() {
+    type Lists = BTreeMap<String, Vec<Extras>>;
+    assert!(!is_refused!((Lists, Unmarked<Lists>, Unmarked<Value>, BTreeMap<u8, Value>)));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_it_is_found_in_an_untagged_enum_of_types_that_derive_their_own_schemas() {
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    #[serde(untagged)]
+    enum Entry {
+        Seat(Unmarked<Option<Extras>>),
+        Code(String),
+    }
+
+    assert!(is_refused!(Entry), "KNOWN BUG: it is admitted, and its `None` reads as `Some`");
 }
 
 type Ticket = Around<Option<Extras>>;
