@@ -261,8 +261,10 @@ fn work_whose_long_number_a_value_would_round_is_kept() {
 
     let long = "0.123456789012345678901234567890";
     for about in [long.into(), format!(r#"{{"ids":[1,{long}]}}"#)] {
-        let why = ring(clock!(Json), clock!(Value), &about).unwrap_err();
-        assert!(why.contains("as another value"), "{why}");
+        let rung = ring(clock!(Json), clock!(Value), &about);
+        // With `arbitrary_precision`, a `Value` keeps every digit.
+        let expected = if cfg!(feature = "test-json-features") { long } else { "as another value" };
+        assert!(rung.clone().unwrap_or_else(|why| why).contains(expected), "{rung:?}");
         assert!(ring(clock!(Value), clock!(Value), &about).is_ok());
     }
     assert!(ring(clock!(Json), clock!(Value), r#"{"b":1e2,"a":[0.10,7]}"#).is_ok());
