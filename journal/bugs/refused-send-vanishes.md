@@ -17,5 +17,5 @@ The manual let programs be refused as a matter of course, which ruled these out,
 | Keep all, for ever | At 100,000 the receiver would refuse requests, an empty one would never retire, and a delete would leave the arguments in exports |
 
 - **Cost.** Two rows and a warning in the log for each. An id with no data is in exports for up to a week, with those arguments. A test that expects `world.failed()` to be empty after a refused `send` now fails.
-- **Left.** Past 100 pieces of failed work in one receiver, or after the week, nothing is kept.
+- **Left.** Past 100 pieces of failed work in one receiver, or after the week, nothing was kept. [Now all are](../closing.md#refusals).
 - **Tests.** `failed_work/refusals.rs` among the stories, and the SDK's `refused_sends.rs`.

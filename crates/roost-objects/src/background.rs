@@ -39,7 +39,7 @@ impl Owner<'_> {
             self.with_object(&key, |owner, object| owner.tasks().review_rest(object, pause));
         }
         while let Some(key) = self.tasks().next_closing() {
-            self.with_object(&key, |_, it| it.closing.iter_mut().for_each(|it| it.check_again()));
+            self.with_object(&key, |owner, object| owner.tasks().review_closing(object));
         }
         while let Some(key) = self.tasks().next_listing() {
             self.with_object(&key, |owner, object| owner.tasks().list_work_for_newer_build(object))

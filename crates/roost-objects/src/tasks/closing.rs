@@ -136,11 +136,18 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// A closing object whose deadline is to be [checked again](Closing::check_again).
+    /// A closing object that is to be [reviewed](Self::review_closing).
     pub fn next_closing(&mut self) -> Option<ObjectKey> {
         let reviews = &mut self.state.closings.0;
         reviews.first().filter(|(at, _)| *at <= self.txn.cx.now.instant)?;
         reviews.pop_first().map(|(_, object)| object)
+    }
+
+    /// A task that is due goes first, or on a busy node the deadline would pass it at every review.
+    pub fn review_closing(&self, object: &mut Object) {
+        if !object.has_due_task(self.txn.cx.now.wall) {
+            object.closing.iter_mut().for_each(|it| it.check_again());
+        }
     }
 
     /// Keeps a message that came after the deadline from the data that should be gone. One from an

@@ -8,8 +8,8 @@ use roost_core::request::{Operation, Outcome, Problem};
 use roost_sdk::failed::{Cause, Kind};
 use roost_sim::ErrandStep::{self, CancelDeadline, Effect, Wait};
 use roost_sim::{
-    ERRAND_LIFETIME, Flaw, Hazards, Seed, Sim, WITNESS, metros, ms, object_key, plain_request,
-    run_deadlines, run_seeds, secs,
+    CpuCosts, ERRAND_LIFETIME, Flaw, Hazards, Seed, Sim, WITNESS, metros, ms, object_key,
+    plain_request, run_deadlines, run_seeds, secs,
 };
 use serde_json::{Value, json};
 
@@ -150,6 +150,23 @@ fn a_deadline_waits_a_minute_for_steps_and_for_none_that_is_on_time() {
     }
 }
 
+// So many wait for the background's budget that each is reviewed before its turn comes.
+#[test]
+fn a_crowd_of_closing_objects_gets_on_with_its_work() {
+    let mut sim = cluster_whose_effects_take(secs(1));
+    sim.charge_for_cpu(CpuCosts::DETAILED);
+    let args = json!({"steps": [Wait { ms: 50 }, Wait { ms: 50 }, Effect], "within_ms": 1});
+    let starts = Vec::from_iter((0..1000).map(|nth| {
+        let errand = object_key("errand", &format!("{nth}@nyc1"));
+        sim.run_for(ms(1) / 10);
+        sim.begin_request(NodeId(0), write_request(&errand, "start", args.clone()))
+    }));
+    starts.into_iter().for_each(|it| assert!(sim.wait_for(it).unwrap().answer.is_ok()));
+    sim.run_for(secs(5));
+    let fates = findings(&mut sim)[0].take();
+    assert_eq!(fates.as_array().unwrap().iter().filter(|it| it[1] == "Finished").count(), 1000);
+}
+
 #[test]
 fn a_message_that_comes_after_the_deadline_is_held_and_prolongs_nothing() {
     let mut sim = cluster_whose_effects_take(secs(5));
@@ -217,6 +234,33 @@ fn work_that_began_before_finish_upgrade_is_waited_for_before_it_and_after() {
         assert_closing(&mut sim);
         assert_finishes_and_goes(&mut sim);
     }
+}
+
+/// As release 0.4.0 asks, with no record. The helper's build fails in that method until it restarts.
+#[cfg(debug_assertions)]
+fn upgrade_during_an_ask_that_is_stalled_in(name: &'static str) -> Sim {
+    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+    let flaw = Flaw { class: Some("witness"), name, panics: true };
+    sim.nodes().for_each(|id| sim.flaw_build(id, flaw));
+    roost_core::bugs::Bug::ForgottenAsks.plant();
+    start(&mut sim, [ask(true)], Some(2000));
+    sim.put_new_wire_version_in_force();
+    sim.run_for(secs(5));
+    sim
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_deadline_waits_for_an_ask_that_release_0_4_sent_and_that_has_yet_to_be_handled() {
+    assert_closing(&mut upgrade_during_an_ask_that_is_stalled_in("help"));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_it_does_once_that_ask_is_handled_and_a_callback_has_yet_to_answer_it() {
+    let mut sim = upgrade_during_an_ask_that_is_stalled_in("helped");
+    assert!(inspect(&mut sim, &errand()).exists, "KNOWN BUG: only its receiver knows of the ask");
 }
 
 // Release 0.4.0 may have taken the answer, and left the record of the ask.
