@@ -1,5 +1,7 @@
 # A node that cannot know the time waits
 
+**Replaced:** the nodes now [wait after every such reboot](an-operators-word.md).
+
 ## The problem
 
 After every machine had rebooted, a node always settled on some time. Where two runs looked alike, we chose the likelier, and listed the other as "no fix exists".

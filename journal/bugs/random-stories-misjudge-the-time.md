@@ -1,6 +1,6 @@
 # Random stories excused too much of a wrong time, and too little of a wait
 
-Both were faults of the simulator, and not of the nodes.
+We took these for faults of the simulator. But the first and the last fix loosened a check after it had failed, and [both were undone](../loosened-checks.md#checks-of-the-time).
 
 ## A right wait failed a story
 
@@ -28,4 +28,4 @@ Starts and shared shards are the two ways by which a jump is known to spread.
 ## A keeper that is cut off
 
 After other changes to the core, seed 19 of the stories of waivers had a leader that was 296 ms late. Four members had rebooted, two of their clocks were 5.5 s slow, and the fifth was cut off from every node.
-That is the listed late start with fewer than three right clocks in reach. The checker had counted the fifth as a keeper that could be heard. For that one allowance, it now counts no keeper whose every link is cut. The bug itself stays open.
+That is the listed late start with fewer than three right clocks in reach. The checker had counted the fifth as a keeper that could be heard. For that one allowance, it now counts no keeper whose every link is cut. The bug itself stayed open, until [such nodes waited for an order](../an-operators-word.md).

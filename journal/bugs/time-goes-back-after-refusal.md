@@ -1,6 +1,6 @@
 # An object's time went back after a turn that stored nothing
 
-**Fixed,** but for [three cases](#what-is-left).
+**Fixed.** The fix below left [three cases](#what-is-left), and was replaced by [storing the time](../an-operators-word.md#storing-the-time-that-a-call-has-read).
 
 **Who found it.** A model tester that checked a record of clients' requests against the promises, on real processes.
 
