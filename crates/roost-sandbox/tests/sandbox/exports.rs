@@ -67,30 +67,41 @@ async fn an_export_has_no_data_of_a_later_release_than_its_own() {
 async fn nor_has_it_a_release_from_after_its_data() {
     let cluster = Cluster::start(&[]).await;
     cluster.deploy(&account("", ""), &[]).await.unwrap();
-    // A silent node holds the export up for 3 s between its cut and its next look at the configuration.
+    // A silent node makes each try last for seconds, so that deploys fall around the cut.
     cluster.send_signal(4, Signal::STOP);
-    let pay_and_deploy = async || {
-        let mut fields = String::new();
-        for number in 0.. {
-            pay(
-                &cluster,
-                &format!("payer-{number}@{}", cluster.nodes[0].site),
-                json!({"cents": 1}),
-            )
-            .await;
-            fields += &format!("field{number} = list(t.int());");
-            cluster.deploy(&account("", &fields), &[]).await.unwrap();
-        }
+    // Each deploy waits long for the silent node too, so they overlap, and some are overtaken.
+    let deploy = async |number: u32| {
+        tokio::time::sleep(Duration::from_secs(number.into())).await;
+        let fields =
+            String::from_iter((0..=number).map(|it| format!("field{it} = list(t.int());")));
+        _ = cluster.deploy(&account("", &fields), &[]).await;
+    };
+    let deploy_for_ever = async || {
+        futures_util::future::join_all((0..60).map(deploy)).await;
+        std::future::pending::<()>().await;
+    };
+    let deploys_in =
+        |text: &str| (0..).take_while(|it| text.contains(&format!("\"field{it}\""))).count();
+    // For each payer, how many deploys there had been by some time after the payment.
+    let mut deploys_after = Vec::new();
+    let mut pay_for_ever = async || loop {
+        let id = format!("payer-{}@{}", deploys_after.len(), cluster.nodes[0].site);
+        pay(&cluster, &id, json!({"cents": 1})).await;
+        let path = "/v1/admin/charter/agreed";
+        let charter = cluster.client.request::<Value>(Method::GET, path, &()).await.unwrap();
+        deploys_after.push(deploys_in(&charter["apps"]["default"]["shapes"].to_string()));
+        tokio::time::sleep(Duration::from_millis(100)).await;
     };
     let outcome = tokio::select! {
         export = cluster.run(&["export", "--partial", "-"]) => export,
-        () = pay_and_deploy() => unreachable!(),
+        () = deploy_for_ever() => unreachable!(),
+        () = pay_for_ever() => unreachable!(),
     };
     cluster.send_signal(4, Signal::CONT);
     match outcome {
         Ok(export) => {
-            let mut deployed = (0..).take_while(|it| export.contains(&format!("\"field{it}\"")));
-            assert!(deployed.all(|it| export.contains(&format!("payer-{it}@"))), "{export}");
+            let earlier_payers = deploys_after.partition_point(|&it| it < deploys_in(&export));
+            assert!((0..earlier_payers).all(|it| export.contains(&format!("payer-{it}@"))));
         }
         Err(refusal) => assert!(refusal.contains("--accept later-release"), "{refusal}"),
     }
