@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::run::Stage;
 use crate::threads::{ThreadKind, ThreadTimes};
 
+const BUSIEST_NODES: usize = 4;
 const SCRAPES_AT_ONCE: usize = 64;
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
 /// The longest gap between two readings of a node's memory.
@@ -35,6 +36,14 @@ pub struct Usage {
     pub thread_kinds: BTreeMap<String, ThreadKind>,
     /// Every counter that rose, by its name in `/metrics`.
     pub counters: BTreeMap<String, Rise>,
+    /// The same for each of the nodes that used the most CPU, busiest first.
+    pub busiest_nodes: Vec<NodeCounters>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeCounters {
+    pub node: String,
+    pub counters: BTreeMap<String, f64>,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -92,6 +101,9 @@ pub async fn of_cluster(stage: &Stage<'_>) -> Option<Usage> {
             usage.add(&node.name, first, last);
         }
     }
+    let cpu_seconds = |it: &NodeCounters| usage.cpu_seconds_by_node[&it.node];
+    usage.busiest_nodes.sort_by(|a, b| cpu_seconds(b).total_cmp(&cpu_seconds(a)));
+    usage.busiest_nodes.truncate(BUSIEST_NODES);
     (usage.nodes > 0).then_some(usage)
 }
 
@@ -113,13 +125,16 @@ impl Usage {
         self.moves += rise("roost_moves_total");
         self.links += last.get("roost_links");
         self.threads += last.get("process_threads");
-        for name in last.0.keys().filter(|name| name.ends_with("_total") && rise(name) > 0.0) {
+        let names = last.0.keys().filter(|name| name.ends_with("_total") && rise(name) > 0.0);
+        let counters = BTreeMap::from_iter(names.map(|name| (name.clone(), rise(name))));
+        for (name, &rise) in &counters {
             let counter = self.counters.entry(name.clone()).or_default();
-            counter.total += rise(name);
-            if rise(name) > counter.most {
-                (counter.most, counter.node) = (rise(name), node.to_owned());
+            counter.total += rise;
+            if rise > counter.most {
+                (counter.most, counter.node) = (rise, node.to_owned());
             }
         }
+        self.busiest_nodes.push(NodeCounters { node: node.to_owned(), counters });
     }
 }
 

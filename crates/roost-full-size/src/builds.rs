@@ -30,10 +30,11 @@ impl Builds {
     pub fn make(options: &Options) -> Result<Self> {
         let preload = std::env::current_exe()?.with_file_name("libroost_preload.so");
         ensure!(preload.exists(), "{} is missing: run scripts/full-size", preload.display());
-        let commit = options.commit.as_deref().or(options.fit.then_some(RELEASE));
+        let commit = options.commit.as_deref().or(options.fit.map(|_| RELEASE));
         let nodes = commit.map(|commit| of_commit(options, commit)).transpose()?;
-        let canary =
-            (options.canary || options.fit).then(|| of_commit(options, RELEASE)).transpose()?;
+        let canary = (options.canary || options.fit.is_some())
+            .then(|| of_commit(options, RELEASE))
+            .transpose()?;
         let tree = of_tree(options)?;
         Ok(Self { preload, generator: tree.program.clone(), nodes: nodes.unwrap_or(tree), canary })
     }
@@ -49,7 +50,9 @@ fn of_commit(options: &Options, revision: &str) -> Result<Build> {
     let name = format!("{revision}^{{commit}}");
     let commit = git(options, &["rev-parse", "--verify", "--short=8", "--end-of-options", &name]);
     let commit = commit.with_context(|| format!("this clone has no commit {revision}"))?;
-    let program = options.builds.join(format!("roost-{commit}"));
+    // Threads are named after the program, so it keeps its name.
+    let program = options.builds.join(&commit).join("roost");
+    std::fs::create_dir_all(options.builds.join(&commit))?;
     // Commits share a build folder, so a second run must not build there until this has its program.
     let lock = std::fs::File::create(options.builds.join("commits.lock"))?;
     lock.lock()?;

@@ -76,10 +76,12 @@ pub struct Options {
     /// Run one metro of the release beside the cluster, to show how dear the machine makes work
     #[arg(long, help_heading = "The instrument")]
     pub canary: bool,
-    /// Find the K at which that canary costs what it does undilated, beside a cluster of the release
+    /// Find the K at which that canary costs what it does undilated, beside a cluster of the release.
+    /// That cost is measured first, unless it is given
+    #[arg(value_name = "MICROS", value_parser = within(1.0..=1e4))]
     #[arg(long, conflicts_with_all = ["commit", "dearer", "lose_site", "slow_machine"])]
     #[arg(help_heading = "The instrument")]
-    pub fit: bool,
+    pub fit: Option<Option<f64>>,
     /// Build what the run needs, and stop
     #[arg(long, help_heading = "The instrument")]
     pub build_only: bool,

@@ -41,8 +41,8 @@ pub struct Course {
 }
 
 impl Pilot {
-    pub fn new(folder: &Path, preload: &Path, slowdown: f64) -> Result<Self> {
-        let file = folder.join("world");
+    pub fn new(folder: &Path, preload: &Path) -> Result<Self> {
+        let (file, slowdown) = (folder.join("world"), 1.0);
         let world = World::create(&File::create_new(&file)?, slowdown)?;
         let (preload, began, totals) = (preload.to_owned(), Instant::now(), Totals::default());
         Ok(Self { world, charge: 0.0, file, preload, slowdown, began, totals })

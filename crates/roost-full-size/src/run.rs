@@ -30,9 +30,10 @@ const REST: Nanos = 2 * SECOND;
 const WARMUP: Nanos = (WARMUP_SECONDS * SECOND as f64) as Nanos;
 /// So long after the load starts or ends, lateness does not yet show what is to come.
 const TRANSITION: Nanos = 50 * MILLI;
-/// How many nodes a real core can run in real time, while they idle, and while they are filled.
+/// How many nodes a real core can run in real time while they idle.
 const IDLE_NODES_PER_CORE: f64 = 6.0;
-const BUSY_NODES_PER_CORE: f64 = 0.5;
+/// How much slower the clock must run as a burst of requests begins.
+const BURST: f64 = 12.0;
 
 /// A cluster with its generator.
 struct Bed<'a> {
@@ -60,12 +61,12 @@ pub fn run(
     let (machine, load_average) = (Machine::this()?, machine::load_average()?);
     options.keep.as_ref().map(fs::create_dir_all).transpose().context("cannot make --keep")?;
     let canary = Load::canary(options)?;
-    let fit = builds.canary.as_ref().filter(|_| options.fit);
-    let fit =
-        fit.map(|release| Fit::measure_undilated(isolation, release, &builds.generator, &canary));
-    let (fit, slowdown) =
-        (fit.transpose()?, untimed(&machine, load, IDLE_NODES_PER_CORE).least_slowdown);
-    let pilot = Pilot::new(&isolation.scratch, &builds.preload, slowdown)?;
+    let fit = options.fit.zip(builds.canary.as_ref()).map(|(micros, release)| match micros {
+        Some(micros) => Ok(Fit::to(vec![micros])),
+        None => Fit::measure_undilated(isolation, release, &builds.generator, &canary),
+    });
+    let fit = fit.transpose()?;
+    let pilot = Pilot::new(&isolation.scratch, &builds.preload)?;
     let mut run = Run { options, isolation, machine, pilot, fit, beds: Vec::new() };
 
     let measured = run.set_up(builds, load, &canary).and_then(|()| run.apply_load());
@@ -90,14 +91,11 @@ pub fn run(
     Ok(report)
 }
 
-fn untimed(machine: &Machine, load: &Load, nodes_per_core: f64) -> Course {
-    let least_slowdown = f64::from(load.nodes()) / nodes_per_core / machine.cores as f64;
-    Course { tolerance: ROUGH, least_slowdown: least_slowdown.max(1.0) }
-}
-
 impl<'a> Run<'a> {
     fn set_up(&mut self, builds: &Builds, load: &'a Load, canary: &'a Load) -> Result<()> {
-        let Self { isolation, machine, pilot, .. } = self;
+        let (idle, burst) = (self.untimed(load, ROUGH), self.untimed(load, FAIR));
+        let Self { isolation, pilot, .. } = self;
+        pilot.set_pace(idle.least_slowdown);
         pilot.say(&format!(
             "starting {} nodes of {}, for: roost bench {}",
             load.nodes(),
@@ -115,7 +113,6 @@ impl<'a> Run<'a> {
                 load,
             ));
         }
-        let idle = untimed(machine, load, IDLE_NODES_PER_CORE);
         for (cluster, _) in &mut clusters {
             pilot.steer(idle, |_| cluster.serves())?;
         }
@@ -125,14 +122,13 @@ impl<'a> Run<'a> {
             pilot.steer(idle, |pilot| Ok(pilot.now() >= until))?;
         }
         pilot.say("making the objects");
-        let busy = untimed(machine, load, BUSY_NODES_PER_CORE);
-        pilot.set_pace(busy.least_slowdown);
+        pilot.set_pace(burst.least_slowdown * BURST);
         for (cluster, load) in clusters {
             let generator =
                 Generator::start(isolation, pilot.free(&builds.generator), &cluster, load)?;
             self.beds.push(Bed { load, generator, cluster });
         }
-        self.steer_to(Phase::SetUp, busy)
+        self.steer_to(Phase::SetUp, burst)
     }
 
     fn apply_load(&mut self) -> Result<Measured> {
@@ -142,11 +138,7 @@ impl<'a> Run<'a> {
             bed.generator.measure_from(self.pilot.unix_seconds(start))?;
         }
         self.pilot.say("resting");
-        self.pilot.approach(
-            untimed(&self.machine, load, IDLE_NODES_PER_CORE / 2.0),
-            begins,
-            |_| Ok(()),
-        )?;
+        self.pilot.approach(self.untimed(load, FAIR), begins, |_| Ok(()))?;
 
         self.pilot.say("warming up");
         self.pilot.charge = self.options.k * self.options.dearer;
@@ -197,10 +189,14 @@ impl<'a> Run<'a> {
         self.pilot.say("reading the objects back");
         self.pilot.world.handicap.lift();
         self.pilot.charge = 0.0;
-        self.steer_to(
-            Phase::Checking,
-            untimed(&self.machine, self.beds[0].load, BUSY_NODES_PER_CORE),
-        )
+        let burst = self.untimed(self.beds[0].load, FAIR);
+        self.pilot.set_pace(burst.least_slowdown * BURST);
+        self.steer_to(Phase::Checking, burst)
+    }
+
+    fn untimed(&self, load: &Load, tolerance: Nanos) -> Course {
+        let idle = f64::from(load.nodes()) / IDLE_NODES_PER_CORE / self.machine.cores as f64;
+        Course { tolerance, least_slowdown: idle.max(1.0) }
     }
 
     fn steer_to(&mut self, phase: Phase, course: Course) -> Result<()> {

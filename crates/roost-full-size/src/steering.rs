@@ -7,9 +7,9 @@ pub const MOST_SLOWDOWN: f64 = 800.0;
 
 /// How late threads may wake on average, in emulated time, while the figures count.
 pub const PRECISE: Nanos = 20 * MICRO;
-/// While only late answers are still to come.
+/// While the cluster works but is not measured. A thread that stalled would be taken for a slow handler.
 pub const FAIR: Nanos = 200 * MICRO;
-/// While nothing is timed, but no leader must seem lost.
+/// While it starts or idles, when only no leader must seem lost.
 pub const ROUGH: Nanos = 2 * MILLI;
 
 /// A wait that has begun ends by the old pace, so the pace quickens gently.

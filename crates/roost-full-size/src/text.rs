@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use serde_json::Value;
+
 use crate::report::{Canary, Dilated, Report};
 use crate::threads::KindLoad;
 
@@ -25,18 +27,26 @@ impl Report {
 
     fn write_counters(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (rate, seconds) = (self.figure("/rate"), self.figure("/measured_seconds"));
-        writeln!(
-            f,
-            "\n{:36}{:>12}{:>12}{:>16}",
-            "counters", "a second", "a request", "most on a node"
-        )?;
-        for (name, rise) in self.bench.json["costs"]["counters"].as_object().into_iter().flatten() {
-            let name =
+        let per_second = |rise: &Value| rise.as_f64().unwrap_or(0.0) / seconds;
+        let costs = &self.bench.json["costs"];
+        let busiest = costs["busiest_nodes"].as_array().map_or(&[][..], |it| it);
+        write!(f, "\n{:32}{:>11}{:>10}", "counters, a second", "in all", "a request")?;
+        busiest.iter().try_for_each(|it| write!(f, "{:>10}", it["node"].as_str().unwrap_or("")))?;
+        writeln!(f, "{:>10}", "most")?;
+        for (name, rise) in costs["counters"].as_object().into_iter().flatten() {
+            let words =
                 name.trim_start_matches("roost_").trim_end_matches("_total").replace('_', " ");
-            let [total, most] =
-                ["total", "most"].map(|it| rise[it].as_f64().unwrap_or(0.0) / seconds);
-            let (each, node) = (total / rate, rise["node"].as_str().unwrap_or_default());
-            writeln!(f, "{name:36}{total:12.1}{each:12.3}{most:16.1}  {node}")?;
+            let total = per_second(&rise["total"]);
+            write!(f, "{words:32}{total:11.1}{:10.3}", total / rate)?;
+            busiest
+                .iter()
+                .try_for_each(|it| write!(f, "{:10.1}", per_second(&it["counters"][name])))?;
+            writeln!(
+                f,
+                "{:10.1} {}",
+                per_second(&rise["most"]),
+                rise["node"].as_str().unwrap_or("")
+            )?;
         }
         Ok(())
     }
