@@ -200,22 +200,31 @@ fn threads_that_share_one_real_core_each_seem_to_have_their_own() {
 }
 
 #[test]
-fn a_thread_wakes_no_sooner_than_the_long_work_that_woke_it_would_have_ended() {
+fn a_thread_wakes_no_sooner_than_the_work_that_woke_it_would_have_ended() {
     dilated(|world| {
         let runtime = runtime();
-        for is_event_loop in [false, true] {
+        let own_call = format!("/proc/self/task/{}/syscall", unsafe { libc::gettid() });
+        // A waker may be ahead of the clock by the short work, and must sleep after the long.
+        let costs = [MS / 20; 10].into_iter().chain([10 * MS]);
+        for (cost, wait) in
+            costs.flat_map(|it| [(it, libc::SYS_futex), (it, libc::SYS_epoll_pwait2)])
+        {
             let (sender, receiver) = tokio::sync::oneshot::channel();
-            let worker = thread::spawn(move || {
-                // By now the other thread waits.
-                thread::sleep(20 * MS);
-                let began = Instant::now();
-                work_unpaced(10 * MS);
-                sender.send(began).unwrap();
+            let own_call = own_call.clone();
+            let waker = thread::spawn(move || {
+                while !fs::read_to_string(&own_call).unwrap().starts_with(&format!("{wait} ")) {
+                    thread::sleep(MS);
+                }
+                thread::sleep(MS);
+                work_unpaced(cost);
+                sender.send(Instant::now()).unwrap();
             });
-            let began =
-                if is_event_loop { runtime.block_on(receiver) } else { receiver.blocking_recv() };
-            assert!(began.unwrap().elapsed() >= 10 * MS - CREDIT);
-            worker.join().unwrap();
+            let sent = match wait {
+                libc::SYS_futex => receiver.blocking_recv(),
+                _ => runtime.block_on(receiver),
+            };
+            assert!(Instant::now() >= sent.unwrap());
+            waker.join().unwrap();
         }
         let unpaced: i64 = world.accounts().iter().map(|it| it.unpaced.get()).sum();
         assert!(unpaced > 0, "work with no call in it must be flagged");
