@@ -4,6 +4,8 @@ use std::ops::{Add, Sub};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU32};
 
+use crate::Nanos;
+
 macro_rules! totals {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         /// Only its own thread writes to it.
@@ -95,6 +97,17 @@ impl Account {
     pub fn name(&self) -> String {
         let bytes = self.name.iter().map(|it| it.load(Relaxed)).take_while(|&byte| byte != 0);
         String::from_utf8_lossy(&bytes.collect::<Vec<_>>()).into_owned()
+    }
+}
+
+impl Totals {
+    /// How late a sleep or a wait ended, on average.
+    pub fn lateness(self) -> Nanos {
+        self.late / self.timed_wakes.max(1)
+    }
+
+    pub fn lost_share(self) -> f64 {
+        self.lost as f64 / self.charged.max(1) as f64
     }
 }
 

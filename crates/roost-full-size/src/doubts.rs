@@ -1,13 +1,10 @@
 //! What can make a run's figures better or worse than the design's, though every answer was right.
 
-use roost_dilation::{Nanos, Totals};
+use roost_dilation::Totals;
 
 use crate::options::K;
-use crate::steering::PRECISE;
+use crate::steering::{LOSS, PRECISE};
 use crate::threads::NodeLoad;
-
-/// Of the nodes' work.
-const MOST_LOST: f64 = 0.02;
 
 pub struct Evidence<'a> {
     pub k: f64,
@@ -18,12 +15,6 @@ pub struct Evidence<'a> {
     pub generator_kept_up: bool,
     /// With those that were lost on purpose.
     pub nodes_that_lasted: usize,
-}
-
-impl Evidence<'_> {
-    pub fn lateness(&self) -> Nanos {
-        self.totals.late / self.totals.timed_wakes.max(1)
-    }
 }
 
 pub fn about(run: &Evidence<'_>) -> Vec<String> {
@@ -41,11 +32,11 @@ pub fn about(run: &Evidence<'_>) -> Vec<String> {
             worst.peak_cores
         ));
     }
-    let lost = totals.lost as f64 / totals.charged.max(1) as f64;
-    if run.lateness() > 2 * PRECISE || lost > MOST_LOST {
+    let (late, lost) = (totals.lateness(), totals.lost_share());
+    if late > 2 * PRECISE || lost > 2.0 * LOSS {
         doubts.push(format!(
             "the machine was too busy: threads woke {} µs late, and lost {:.1}% of their working time",
-            run.lateness() / 1_000,
+            late / 1_000,
             lost * 100.0
         ));
     }

@@ -11,7 +11,7 @@ use roost_dilation::{
 };
 
 use crate::machine::{self, GIB};
-use crate::steering::next_slowdown;
+use crate::steering::Course;
 
 const NOTICE: Duration = Duration::from_nanos(Clock::NOTICE as u64);
 const STEER_EVERY: Duration = Duration::from_millis(200);
@@ -31,13 +31,6 @@ pub struct Pilot {
     began: Instant,
     /// Of all threads, at the last step.
     totals: Totals,
-}
-
-/// How one phase is steered.
-#[derive(Clone, Copy)]
-pub struct Course {
-    pub tolerance: Nanos,
-    pub least_slowdown: f64,
 }
 
 impl Pilot {
@@ -146,10 +139,7 @@ impl Pilot {
         std::thread::sleep(STEER_EVERY - NOTICE);
         let totals = self.world.accounts().iter().map(|it| it.totals()).sum();
         let rise = totals - std::mem::replace(&mut self.totals, totals);
-        let late = rise.late / rise.timed_wakes.max(1);
-        self.set_pace(
-            next_slowdown(self.slowdown, late, course.tolerance).max(course.least_slowdown),
-        );
-        late
+        self.set_pace(course.next_slowdown(self.slowdown, rise));
+        rise.lateness()
     }
 }

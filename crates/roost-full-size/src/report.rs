@@ -62,6 +62,8 @@ pub struct Dilated {
     pub cores_per_node: u32,
     pub slowdown: f64,
     pub wakes_late_micros: f64,
+    /// Of the nodes' working time, by waiting for a real core.
+    pub lost_share: f64,
     pub memory_gib: f64,
     pub slow_machine: Option<(String, Ailment)>,
     pub cpu_micros_per_request: f64,
@@ -124,7 +126,8 @@ impl Report {
             dearer: options.dearer,
             cores_per_node: options.cores,
             slowdown: work.real_span as f64 / work.span as f64,
-            wakes_late_micros: evidence.lateness() as f64 / 1e3,
+            wakes_late_micros: totals.lateness() as f64 / 1e3,
+            lost_share: totals.lost_share(),
             memory_gib: measured.memory_bytes as f64 / GIB,
             slow_machine: measured.slowed.clone().zip(options.slow_machine),
             cpu_micros_per_request: totals.charged as f64 / 1e3 / requests,

@@ -18,9 +18,9 @@ use crate::load::{Load, WARMUP_SECONDS};
 use crate::machine::{self, Machine};
 use crate::meter::{Meter, Work};
 use crate::options::{Ailment, Loss, Options};
-use crate::pilot::{Course, Pilot};
+use crate::pilot::Pilot;
 use crate::report::{Measured, Report, Sitting};
-use crate::steering::{FAIR, PRECISE, ROUGH};
+use crate::steering::{Course, FAIR, PRECISE, ROUGH};
 
 /// Each node first checkpoints at a random age from 18 to 42 s. From then on, as many do so in
 /// each second as in a long run.
@@ -145,7 +145,8 @@ impl<'a> Run<'a> {
         let expected =
             self.beds.iter().map(|bed| self.machine.slowdown_for(bed.load)).sum::<f64>().max(4.0);
         self.pilot.set_pace_for(begins, expected);
-        let precise = Course { tolerance: PRECISE, least_slowdown: 1.0 };
+        let precise =
+            Course { tolerance: PRECISE, least_slowdown: 1.0, most_for_loss: 3.0 * expected };
         self.follow(Course { least_slowdown: expected, ..precise }, begins + TRANSITION)?;
         let warm_up = self.follow(precise, start)?.so_far();
 
@@ -170,7 +171,10 @@ impl<'a> Run<'a> {
 
         self.pilot.say("waiting for the last answers");
         self.pilot.steer(precise, |pilot| Ok(pilot.now() >= end + TRANSITION))?;
-        self.steer_to(Phase::ReadingBack, Course { tolerance: FAIR, ..precise })?;
+        self.steer_to(
+            Phase::ReadingBack,
+            Course { tolerance: FAIR, most_for_loss: 0.0, ..precise },
+        )?;
         profiler.map(|mut perf| perf.0.wait()).transpose()?;
         Ok(Measured {
             work,
@@ -196,7 +200,7 @@ impl<'a> Run<'a> {
 
     fn untimed(&self, load: &Load, tolerance: Nanos) -> Course {
         let idle = f64::from(load.nodes()) / IDLE_NODES_PER_CORE / self.machine.cores as f64;
-        Course { tolerance, least_slowdown: idle.max(1.0) }
+        Course { tolerance, least_slowdown: idle.max(1.0), most_for_loss: 0.0 }
     }
 
     fn steer_to(&mut self, phase: Phase, course: Course) -> Result<()> {
