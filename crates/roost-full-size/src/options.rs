@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use clap::{Parser, ValueEnum, value_parser};
 use serde::Serialize;
 
+use crate::steering::MOST_SLOWDOWN;
+
 /// Fitted by `--fit`. See journal/full-size.md before you change it: a lower one flatters every figure.
 pub const K: f64 = 0.58;
 
@@ -82,6 +84,10 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["commit", "dearer", "lose_site", "slow_machine"])]
     #[arg(help_heading = "The instrument")]
     pub fit: Option<Option<f64>>,
+    /// Never run the clock slower than this, even if a busy machine then spoils the figures
+    #[arg(long, value_name = "X", default_value_t = MOST_SLOWDOWN, value_parser = within(1.0..=MOST_SLOWDOWN))]
+    #[arg(help_heading = "The instrument")]
+    pub most_slowdown: f64,
     /// Build what the run needs, and stop
     #[arg(long, help_heading = "The instrument")]
     pub build_only: bool,

@@ -28,17 +28,18 @@ pub struct Pilot {
     file: PathBuf,
     preload: PathBuf,
     slowdown: f64,
+    most_slowdown: f64,
     began: Instant,
     /// Of all threads, at the last step.
     totals: Totals,
 }
 
 impl Pilot {
-    pub fn new(folder: &Path, preload: &Path) -> Result<Self> {
+    pub fn new(folder: &Path, preload: &Path, most_slowdown: f64) -> Result<Self> {
         let (file, slowdown) = (folder.join("world"), 1.0);
         let world = World::create(&File::create_new(&file)?, slowdown)?;
         let (preload, began, totals) = (preload.to_owned(), Instant::now(), Totals::default());
-        Ok(Self { world, charge: 0.0, file, preload, slowdown, began, totals })
+        Ok(Self { world, charge: 0.0, file, preload, slowdown, most_slowdown, began, totals })
     }
 
     /// A command that runs by this clock, and pays for its work.
@@ -71,8 +72,8 @@ impl Pilot {
 
     /// Returns once the new pace has begun.
     pub fn set_pace(&mut self, slowdown: f64) {
-        self.slowdown = slowdown;
-        self.world.clock.set_pace(real_now(), slowdown, self.charge);
+        self.slowdown = slowdown.min(self.most_slowdown);
+        self.world.clock.set_pace(real_now(), self.slowdown, self.charge);
         std::thread::sleep(NOTICE);
     }
 

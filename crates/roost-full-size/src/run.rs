@@ -66,7 +66,7 @@ pub fn run(
         None => Fit::measure_undilated(isolation, release, &builds.generator, &canary),
     });
     let fit = fit.transpose()?;
-    let pilot = Pilot::new(&isolation.scratch, &builds.preload)?;
+    let pilot = Pilot::new(&isolation.scratch, &builds.preload, options.most_slowdown)?;
     let mut run = Run { options, isolation, machine, pilot, fit, beds: Vec::new() };
 
     let measured = run.set_up(builds, load, &canary).and_then(|()| run.apply_load());

@@ -32,7 +32,7 @@ impl Course {
         let strain = loss.max(step.lateness() as f64 / self.tolerance as f64);
         // A wait that has begun ends by the old pace, so the pace quickens gently.
         let factor = strain.powf(0.08).clamp(0.95, 1.25);
-        (slowdown * factor).max(self.least_slowdown).min(MOST_SLOWDOWN)
+        (slowdown * factor).max(self.least_slowdown)
     }
 }
 
@@ -75,8 +75,7 @@ mod tests {
     }
 
     #[test]
-    fn it_never_outruns_real_time_nor_stops() {
+    fn it_never_outruns_its_course() {
         assert_eq!(settled(2.0, |_| late_by(0))[0], 1.0);
-        assert_eq!(settled(2.0, |_| late_by(MILLI))[0], MOST_SLOWDOWN);
     }
 }
