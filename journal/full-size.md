@@ -50,7 +50,7 @@ The release's run checked 11.3 million requests to 1.1 million objects, and took
 
 ## Wrong guesses
 
-- That mean lateness is enough to steer by. Beside compilers it stayed at 20 µs while a few long waits cost a small cluster's threads a third of their working time. The clock now slows for that too, up to three times its expected slowdown.
+- That the time which threads *lost* was all the busy machine's doing. It was 4% at full size while mean lateness stayed at 20 µs, so the clock was made to slow for it too, up to three times its expected slowdown. It did not fall. By name, client threads had nearly all of it: when a socket woke one, it was given the time of an earlier ring of its `eventfd`, and so up to 0.15 ms for nothing. Comparing the event's token took their loss from 4.5% to 0.2%. The steering stays, for waits that are really long.
 - That uncharged phases can run at a fixed pace. While objects were made, threads stalled for up to 47 ms of emulated time, and nodes took `cart.add` for a slow handler.
 - That a small run is cheap beside a large one. On the same cores it had to run 200 to 800 times slower, since it waits in the same queues.
 - That a test of long work would show whether a woken thread starts from its waker's time. It passed with that code removed, since long work sleeps before it wakes anyone. The test now uses short work too. Four other planted bugs were caught at once.

@@ -4,7 +4,7 @@
 
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicI64};
+use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU64};
 
 use roost_dilation::Nanos;
 
@@ -12,9 +12,17 @@ const FUTEX_BITS: u32 = 12;
 const DESCRIPTORS: usize = 1 << 16;
 
 static FUTEXES: [Stamp; 1 << FUTEX_BITS] = [const { Stamp(AtomicI64::new(0)) }; _];
-static POLLS: [Stamp; DESCRIPTORS] = [const { Stamp(AtomicI64::new(0)) }; _];
-/// For each descriptor, the `epoll` that it was last added to.
-static POLL_OF: [AtomicI32; DESCRIPTORS] = [const { AtomicI32::new(0) }; _];
+static POLLS: [Poll; DESCRIPTORS] =
+    [const { Poll { stamp: Stamp(AtomicI64::new(0)), token: AtomicU64::new(0) } }; _];
+/// For each descriptor, the `epoll` that it was last added to, and its token there.
+static WATCHED: [(AtomicI32, AtomicU64); DESCRIPTORS] =
+    [const { (AtomicI32::new(0), AtomicU64::new(0)) }; _];
+
+struct Poll {
+    stamp: Stamp,
+    /// That of the descriptor that was rung.
+    token: AtomicU64,
+}
 
 pub struct Stamp(AtomicI64);
 
@@ -24,12 +32,10 @@ impl Stamp {
         &FUTEXES[address.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (usize::BITS - FUTEX_BITS)]
     }
 
-    pub fn of_poll(poll: c_int) -> &'static Self {
-        &POLLS[poll as usize % DESCRIPTORS]
-    }
-
-    pub fn of_poll_that_watches(fd: c_int) -> &'static Self {
-        Self::of_poll(POLL_OF[fd as usize % DESCRIPTORS].load(Relaxed))
+    /// `None` if the event is not a ring by this process. An old ring says nothing of a socket's time.
+    pub fn of_event(poll: c_int, token: u64) -> Option<&'static Self> {
+        let poll = &POLLS[poll as usize % DESCRIPTORS];
+        (poll.token.load(Relaxed) == token).then_some(&poll.stamp)
     }
 
     pub fn set(&self, time: Nanos) {
@@ -41,6 +47,15 @@ impl Stamp {
     }
 }
 
-pub fn note_watched(fd: c_int, poll: c_int) {
-    POLL_OF[fd as usize % DESCRIPTORS].store(poll, Relaxed);
+pub fn note_watched(fd: c_int, poll: c_int, token: u64) {
+    let watched = &WATCHED[fd as usize % DESCRIPTORS];
+    watched.0.store(poll, Relaxed);
+    watched.1.store(token, Relaxed);
+}
+
+pub fn note_rung(fd: c_int, time: Nanos) {
+    let (poll, token) = &WATCHED[fd as usize % DESCRIPTORS];
+    let poll = &POLLS[poll.load(Relaxed) as usize % DESCRIPTORS];
+    poll.token.store(token.load(Relaxed), Relaxed);
+    poll.stamp.set(time);
 }

@@ -35,7 +35,7 @@ const LONGEST_LEAD: Nanos = 250 * MICRO;
 pub enum Waited<T> {
     /// With the wait's result, and the stamp of its waker if it can have been a thread of this process.
     Woken(T, Option<&'static Stamp>),
-    /// The thread was never idle.
+    /// This try found no need to wait.
     AtOnce(T),
     TimedOut,
 }
@@ -136,6 +136,7 @@ impl Thread {
         let (began, mut real, mut pace) = (self.shared_time(), self.real, self.pace);
         // The time of one that it has just fired, and which may end the next attempt.
         let mut own_event = None;
+        let mut has_waited = false;
         loop {
             let until = due.min(self.pending.next_due());
             let span = (until < NEVER).then(|| real_span(pace, real, until));
@@ -144,6 +145,9 @@ impl Thread {
             pace = self.process.world.clock.pace_at(real);
             let now = pace.time_at(real);
             if let Waited::AtOnce(result) = waited {
+                if has_waited {
+                    self.wake(now);
+                }
                 return Some(result);
             }
             if let Waited::Woken(result, stamp) = waited {
@@ -156,6 +160,7 @@ impl Thread {
                 self.wake(due);
                 return None;
             }
+            has_waited = true;
             own_event = (now >= until).then_some(until);
             self.pending.fire_until(now);
         }

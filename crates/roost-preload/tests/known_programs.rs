@@ -10,6 +10,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::{Barrier, mpsc};
 use std::thread;
@@ -228,6 +229,38 @@ fn a_thread_wakes_no_sooner_than_the_work_that_woke_it_would_have_ended() {
         }
         let unpaced: i64 = world.accounts().iter().map(|it| it.unpaced.get()).sum();
         assert!(unpaced > 0, "work with no call in it must be flagged");
+    });
+}
+
+#[test]
+fn a_socket_wakes_a_thread_at_its_own_time_and_not_at_that_of_an_earlier_ring() {
+    dilated(|world| {
+        let (tid, poll) = unsafe { (libc::gettid() as u32, libc::epoll_create1(0)) };
+        let lost = || world.accounts().iter().find(|it| it.tid() == tid).unwrap().lost.get();
+        let bell = unsafe { File::from_raw_fd(libc::eventfd(0, 0)) };
+        let (there, here) = UnixStream::pair().unwrap();
+        // The bell wakes nobody, as if the waiter had taken its ring already.
+        for (fd, events) in [(bell.as_raw_fd(), 0), (here.as_raw_fd(), libc::EPOLLIN as u32)] {
+            let mut event = libc::epoll_event { events, u64: fd as u64 };
+            assert_eq!(unsafe { libc::epoll_ctl(poll, libc::EPOLL_CTL_ADD, fd, &mut event) }, 0);
+        }
+        // A thread that was woken as of the ring would seem to have lost the time since.
+        let loses_nothing = |_| {
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    thread::sleep(2 * MS);
+                    (&bell).write_all(&1_u64.to_ne_bytes()).unwrap();
+                    thread::sleep(2 * MS);
+                    (&there).write_all(b"x").unwrap();
+                });
+                let (_, before) = (Instant::now(), lost());
+                let mut event = libc::epoll_event { events: 0, u64: 0 };
+                assert_eq!(unsafe { libc::epoll_wait(poll, &mut event, 1, -1) }, 1);
+                (&here).read_exact(&mut [0]).unwrap();
+                lost() == before
+            })
+        };
+        assert!((0..TRIES).any(loses_nothing));
     });
 }
 

@@ -70,7 +70,8 @@ unsafe extern "C" fn epoll_wait(
         }
         let attempt = |span| match look(span) {
             Ok(0) => Waited::TimedOut,
-            Ok(1) => Waited::Woken(Ok(1), Some(Stamp::of_poll(poll))),
+            // SAFETY: the kernel has just written it.
+            Ok(1) => Waited::Woken(Ok(1), Stamp::of_event(poll, unsafe { (*events).u64 })),
             outcome => Waited::Woken(outcome, None),
         };
         thread.wait(limit.map_or(NEVER, |limit| now + limit), attempt).unwrap_or(Ok(0))
@@ -90,7 +91,10 @@ unsafe extern "C" fn epoll_ctl(
     fd: c_int,
     event: *mut epoll_event,
 ) -> c_int {
-    stamps::note_watched(fd, poll);
+    // SAFETY: it is the caller's, or null.
+    if let Some(event) = unsafe { event.as_ref() } {
+        stamps::note_watched(fd, poll, event.u64);
+    }
     let arguments = [poll.into(), change.into(), fd.into(), event as c_long];
     // SAFETY: they are the caller's.
     kernel::report(unsafe { kernel::call(libc::SYS_epoll_ctl, arguments) }) as c_int
@@ -100,7 +104,7 @@ unsafe extern "C" fn epoll_ctl(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(fd: c_int, bytes: *const c_void, length: usize) -> isize {
     Thread::with(|thread| match length {
-        8 => Stamp::of_poll_that_watches(fd).set(thread.keep_pace(Lead::Elsewhere)),
+        8 => stamps::note_rung(fd, thread.keep_pace(Lead::Elsewhere)),
         _ => _ = thread.keep_pace(Lead::AtInputOrOutput),
     });
     let arguments = [fd.into(), bytes as c_long, length as c_long];
