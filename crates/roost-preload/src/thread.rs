@@ -157,7 +157,8 @@ impl Thread {
             }
             self.note_lateness(pace.emulated(real - aim));
             if now >= due {
-                self.wake(due);
+                // A pace that quickened meanwhile has made it late, which is no wait for a core.
+                self.wake(due.max(pace.time_at(aim).min(now)));
                 return None;
             }
             has_waited = true;
