@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 
 use super::queued_sale;
 use super::released_data::{read_config, unpack, with_folders_of};
-use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
+use crate::continuous::{moment, until_backed_up};
+use crate::harness::{Cluster, NYC, ROOST, Writers, call, put, read, until};
 
 pub fn last_release() -> String {
     std::env::var("ROOST_LAST").expect("scripts/test names the binary")
@@ -212,4 +213,32 @@ async fn any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down(
         }
     }
     writers.verify(&cluster.client(NYC[0])).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn a_continuous_backup_keeps_every_time_on_the_way_forth_and_back() {
+    let (mut cluster, store) = (founded_by_last_release().await, tempfile::tempdir().unwrap());
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    let (last, writers, mut times) = (last_release(), Writers::start(&cluster, &NYC), Vec::new());
+    // The command of the release that was last rolled out reads all that both have shipped.
+    let mut write_and_look_back = async |cluster: &Cluster| {
+        put(&cluster.roaming_client(NYC[0]), "step", times.len()).await;
+        let status = until_backed_up(cluster, times.push_mut(moment().await)).await;
+        assert_eq!(status["restorable"].as_array().unwrap().len(), 1, "{status}");
+        for (step, time) in times.iter().enumerate() {
+            let data = cluster.roost(&["get", "register", "step", "--at", time]).await.json();
+            assert_eq!(data, json!({"value": step}));
+        }
+    };
+
+    write_and_look_back(&cluster).await;
+    for (names, binary) in [(&NYC[..3], ROOST), (&NYC[3..], ROOST), (&NYC, &last), (&NYC, ROOST)] {
+        roll_out(&mut cluster, &writers, names, binary).await;
+        write_and_look_back(&cluster).await;
+    }
+    finish_upgrade(&cluster, 5).await;
+    write_and_look_back(&cluster).await;
+    writers.verify(&cluster.client(NYC[0])).await;
+    assert_all_was_understood(&cluster);
 }
