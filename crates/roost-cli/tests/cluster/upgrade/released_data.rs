@@ -6,7 +6,11 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use roost_client::{Client, Method};
 use roost_config::{Authority, CONFIG_FILE, ClusterConfig, ConfigChange, FAULTS_FILE, NodeFolder};
+use roost_core::time::{OperatorsClock, TimeOrder};
+use roost_node::admin::time::{self, Clocks, Order};
+use roost_node::control::NodeReport;
 use roost_sdk::App;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -18,7 +22,7 @@ use crate::harness::{Cluster, NYC, call, copy_folder, read, until};
 
 const SEATS_SOLD: usize = 4;
 
-pub fn unpack(release: &str) -> TempDir {
+fn unpack(release: &str) -> TempDir {
     let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let folder = tempfile::tempdir().unwrap();
     let tar = Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).output();
@@ -31,7 +35,7 @@ pub fn read_config(folder: &Path) -> Value {
 }
 
 /// A stopped cluster with the recorded folders. Ports and certificates do not keep, so those are new.
-pub async fn with_folders_of(recorded: &Path) -> Cluster {
+async fn with_folders_of(recorded: &Path) -> Cluster {
     let mut cluster = Cluster::empty();
     let mut first = read_config(&recorded.join(NYC[0]));
     cluster.write_lists_with(first["addresses"].as_array().unwrap().len() / NYC.len());
@@ -59,13 +63,27 @@ pub async fn with_folders_of(recorded: &Path) -> Cluster {
     cluster
 }
 
-/// Starts the nodes as a test bed whose clocks show the time of the recording, so nothing has expired.
-async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
+/// What puts a clock just after the recording, so that nothing has expired.
+fn clock_offset_ms(recorded: &Path) -> i64 {
     let export = fs::read_to_string(recorded.join("export.jsonl")).unwrap();
     let header: Value = serde_json::from_str(export.lines().next().unwrap()).unwrap();
     let then = humantime::parse_rfc3339(header["began"].as_str().unwrap()).unwrap();
     let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
-    let offset_ms = millis(then) + 3000 - millis(SystemTime::now());
+    millis(then) + 3000 - millis(SystemTime::now())
+}
+
+/// As `roost accept-time` does on a machine whose clock is the node's. The command itself would find
+/// today's certificates not yet valid.
+async fn order_own_time(node: &Client) -> Option<()> {
+    let Clocks { process, monotonic, wall } =
+        node.request(Method::GET, time::PATH, &()).await.ok()?;
+    let order = TimeOrder { at: monotonic, clock: OperatorsClock::at(wall), jump_ms: None };
+    node.request(Method::PUT, time::PATH, &Order { process, order }).await.ok()
+}
+
+/// Starts the nodes as a test bed whose machines have rebooted, and show the time of the recording.
+async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
+    let offset_ms = clock_offset_ms(recorded);
     let names = cluster.names();
     let faults = json!({"clocks": BTreeMap::from_iter(names.iter().map(|name| (name, offset_ms)))});
     for folder in names.iter().map(|name| cluster.dir().join(name)) {
@@ -75,8 +93,20 @@ async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
         fs::remove_file(folder.join(CONFIG_FILE)).unwrap();
         fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
         fs::write(folder.join(FAULTS_FILE), faults.to_string()).unwrap();
+        // It is valid only on the machine of the recording, and early releases had none.
+        let _ = fs::remove_file(folder.join("data/clock"));
     }
     cluster.start(&names);
+    let token = cluster.token(&["admin", "test"]).await;
+    for name in &names {
+        let node = cluster.builder(name).token(&token).without_retries().build().unwrap();
+        until("the node has the time", async || {
+            order_own_time(&node).await;
+            let report: NodeReport = node.request(Method::GET, "/v1/admin/node", &()).await.ok()?;
+            (!report.seeks_time).then_some(())
+        })
+        .await;
+    }
     cluster.until_healthy(&names).await;
 }
 
@@ -125,17 +155,13 @@ async fn open_folders(release: &str, can_roll: bool) {
 
 async fn import_export(release: &str) {
     let (recorded, mut cluster) = (unpack(release), Cluster::empty());
-    cluster.init().await;
-    start_at_time_of(&mut cluster, recorded.path()).await;
-    cluster
-        .roost(&[
-            "import",
-            recorded.path().join("export.jsonl").to_str().unwrap(),
-            "--accept",
-            "torn-cut,unknown-expiry",
-        ])
-        .await
-        .ok();
+    cluster.preload(&["upgrade/shifted_clock.c"]);
+    let shift = clock_offset_ms(recorded.path()) / 1000;
+    cluster.environment.push(("CLOCK_SHIFT_SECONDS", shift.to_string()));
+    cluster.command_environment = cluster.environment.clone();
+    cluster.run_dev().await;
+    let file = recorded.path().join("export.jsonl").display().to_string();
+    cluster.roost(&["import", &file, "--accept", "torn-cut,unknown-expiry"]).await.ok();
     cluster.resume().await;
     assert_is_whole(&cluster).await;
 }

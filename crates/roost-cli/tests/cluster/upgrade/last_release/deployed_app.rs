@@ -4,14 +4,13 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use roost_client::Client;
-use roost_config::CONFIG_FILE;
 use serde_json::{Value, json};
 
 use super::{
     assert_all_was_understood, finish_upgrade, founded_by_last_release, last_release, roll_out,
+    with_last_upgrade_unfinished,
 };
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
-use crate::upgrade::released_data::read_config;
 
 const TODAYS_SDK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript");
 
@@ -131,17 +130,7 @@ async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
         }
         export default app({ classes: { hall: Hall } });"#;
 
-    let (mut old, sdk) = (Cluster::empty(), format!("{}-sdk", last_release()));
-    old.binary = last_release();
-    old.init().await;
-    for folder in NYC.map(|name| old.dir().join(name)) {
-        let mut config = read_config(&folder);
-        config["map"]["wire_version"] = 6.into();
-        fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
-    }
-    old.start(&NYC);
-    old.renew_token().await;
-    old.until_healthy(&NYC).await;
+    let (old, sdk) = (with_last_upgrade_unfinished().await, format!("{}-sdk", last_release()));
     deploy_source(&old, &sdk, &HALL.replace("PRICE", "int")).await;
     call(&old.client(NYC[0]), "hall", "h", "put", json!({"price": 5})).await;
     old.roost(&["retire", "hall.put()"]).await.ok();

@@ -5,11 +5,12 @@ mod deployed_app;
 
 use std::collections::BTreeSet;
 
+use roost_config::CONFIG_FILE;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::queued_sale;
-use super::released_data::{read_config, unpack, with_folders_of};
+use super::released_data::read_config;
 use crate::continuous::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, put, read, until};
 
@@ -21,6 +22,22 @@ pub async fn founded_by_last_release() -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.binary = last_release();
     cluster.run_production().await;
+    cluster
+}
+
+/// As it is after every node has left 0.3.0, and before `roost finish-upgrade`.
+pub async fn with_last_upgrade_unfinished() -> Cluster {
+    let mut cluster = Cluster::empty();
+    cluster.binary = last_release();
+    cluster.init().await;
+    for folder in NYC.map(|name| cluster.dir().join(name)) {
+        let mut config = read_config(&folder);
+        config["map"]["wire_version"] = 6.into();
+        std::fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+    }
+    cluster.start(&NYC);
+    cluster.renew_token().await;
+    cluster.until_healthy(&NYC).await;
     cluster
 }
 
@@ -162,11 +179,7 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
 async fn a_cluster_that_has_not_finished_its_last_upgrade_is_told_to_do_so() {
-    let mut cluster = with_folders_of(unpack("292d6b5f-then-75bce239").path()).await;
-    cluster.binary = last_release();
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
-
+    let mut cluster = with_last_upgrade_unfinished().await;
     cluster.binary = ROOST.into();
     let address = cluster.free_address();
     let refusal = cluster.roost(&["add", "nyc1", &address]).await.error();
