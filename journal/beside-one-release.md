@@ -38,6 +38,17 @@ The node does this as it replays, so no path around `upgrade-folder` matters. Th
 
 Seven planted bugs went with the mechanism. The random story of stand-ins stays, and now aims its faults at members that are being filled.
 
+## Faults in mid-upgrade
+
+With every node upgraded, the upgrade unfinished and the other metro down, three runs of the outside check made 116, 117 and 110 restarts of one or two nodes. No shard stayed out.
+A test now restarts every pair of five nodes in that state, with two, three and five of them upgraded.
+
+That test passed until Larkspur changed, and then found an older bug. A node with a new build holds its turns until the ledger has admitted the build. The ledger was in the dead metro.
+The node still took its shards back from its neighbours, so they stopped for as long as the metro was down. The first guess was the new rule for time after a restart; the log showed the handover, and calls that succeeded as soon as the node was killed.
+
+Such a node now says that it limps, which 0.4.0 understands too: it leads only where no other can. It cannot refuse altogether, since after a full stop every member of the ledger's shard has the new build.
+The test's first form also replaced all five binaries during the outage. No node can then know that its build fits, so it now does that with two, and upgrades the rest while the ledger serves.
+
 ## The SDK
 
 `is_upgraded_to_0_3` and `is_upgraded_to_0_4` would now always be true, and each release would add another and later break its callers. `is_upgraded_to(major, minor)` never has to go.

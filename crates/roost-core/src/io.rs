@@ -65,6 +65,8 @@ pub enum Input {
     Drain,
     /// The node is not going to stop after all.
     Undrain,
+    /// Whether the node runs no turn, because the ledger has yet to admit its new build.
+    AwaitsAdmission(bool),
     /// The node is about to exit. It should run on until its shards have
     /// [stopped](roost_raft::Shards::has_stopped).
     Stop,

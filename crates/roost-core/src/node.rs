@@ -208,6 +208,7 @@ impl Node {
                 router.drain();
             }
             Input::Stop => shards.stop(cx),
+            Input::AwaitsAdmission(awaits) => shards.set_awaits_admission(awaits),
             Input::Undrain => {
                 shards.undrain();
                 router.undrain();

@@ -245,6 +245,12 @@ impl Shards {
         self.replicas.values_mut().for_each(Replica::owe_ack);
     }
 
+    /// Meanwhile the node leads only where no other can, as the ledger's shard may need it to.
+    pub fn set_awaits_admission(&mut self, awaits: bool) {
+        self.hub.view.awaits_admission = awaits;
+        self.replicas.values_mut().for_each(Replica::owe_ack);
+    }
+
     /// For the simulator: leaders ask for promises of about this length, however busy they are.
     pub fn force_promises(&mut self, length: Option<Duration>) {
         self.hub.view.forced_promise = length.map(PromiseLength::of);

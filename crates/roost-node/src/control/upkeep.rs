@@ -7,6 +7,7 @@ use futures_util::{StreamExt, stream};
 use roost_config::{ClusterConfig, ConfigChange};
 use roost_core::cluster::MapChange;
 use roost_core::ids::SiteId;
+use roost_core::io::Input;
 use roost_core::shard::Joining;
 use roost_sdk::shape::Misfit;
 use rustix::process::{Signal, getpid, kill_process};
@@ -26,6 +27,8 @@ const SAMPLES_AT_ONCE: usize = 8;
 /// Gets the node's build admitted. Then, if the node is new, puts it in service once its own shards
 /// serve. Last, switches relays on in a cluster that the first release founded.
 pub async fn enlist(node: Control) {
+    // While the ledger is down, a shard that this node took back would stop.
+    node.input(Input::AwaitsAdmission(node.exec.build.has_changed()));
     if let Err(misfit) = submit_build(&node).await {
         tracing::error!(build = node.exec.build.name, "{misfit}");
         return kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
@@ -37,6 +40,7 @@ pub async fn enlist(node: Control) {
         tracing::warn!(?lacks, "other builds have these; `roost retire` what is gone for good");
     }
     node.exec.turns.release(&node.exec);
+    node.input(Input::AwaitsAdmission(false));
     tokio::spawn(warn_when_behind(node.clone()));
     tokio::spawn(submit_details(node.clone()));
     tokio::spawn(super::lifespans::announce_agreements(node.clone()));

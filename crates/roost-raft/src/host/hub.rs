@@ -29,6 +29,7 @@ impl Hub {
             me,
             started,
             draining: false,
+            awaits_admission: false,
             stopping: false,
             flushed_at: Instant::default(),
             lazy_at: None,

@@ -36,6 +36,8 @@ pub struct HostView {
     pub started: Instant,
     /// The node is about to be stopped, and hands over whatever it leads.
     pub draining: bool,
+    /// It holds every turn back until the ledger has admitted its new build.
+    pub awaits_admission: bool,
     /// It has been told to stop, and will fall silent in a moment.
     pub stopping: bool,
     /// No message that has left this node has a later stamp. An ack of a later stamp confirms the
@@ -56,7 +58,12 @@ pub struct HostView {
 impl Host<'_> {
     /// Whether the node should lead only where no other can.
     pub fn avoids_leading(&self) -> bool {
-        self.view.draining || self.peers.is_limping()
+        self.view.draining || self.is_poor_leader()
+    }
+
+    /// Whether calls would wait for it if it led.
+    pub fn is_poor_leader(&self) -> bool {
+        self.peers.is_limping() || self.view.awaits_admission
     }
 
     /// Whether more entries could fill the disk.

@@ -105,7 +105,7 @@ impl Handover {
             let is_able =
                 |&&node: &&NodeId| followers.get(node).is_some_and(|it| it.able_since.is_some());
             next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
-        } else if host.peers.is_limping() || host.is_out_of_room() {
+        } else if host.is_poor_leader() || host.is_out_of_room() {
             next_eligible().filter(|_| backoff.allows_urgent(now))
         } else if let Some(&taker) = order.iter().find(|it| should_take(it) && is_eligible(it)) {
             backoff.allows_urgent(now).then_some(taker)

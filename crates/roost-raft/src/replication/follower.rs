@@ -205,7 +205,7 @@ impl Follower {
         if self.acked.as_ref() != Some(&news) {
             let (has, missed, _) = self.acked.insert(news).clone();
             let (grant, draining, limping) =
-                (self.grant, host.view.draining, host.peers.is_limping());
+                (self.grant, host.view.draining, host.is_poor_leader());
             let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
             member.send(host, self.leader, Rpc::AppendReply(reply));
             if host.storage.room() != Room::Ample {

@@ -62,6 +62,13 @@ impl Cluster {
 
     /// The same five nodes as a test bed, which allows faults and needs no tokens.
     pub async fn test_bed() -> Self {
+        let mut cluster = Self::stopped_test_bed().await;
+        cluster.start(&NYC);
+        cluster.until_healthy(&NYC).await;
+        cluster
+    }
+
+    pub async fn stopped_test_bed() -> Self {
         let mut cluster = Self::empty();
         cluster.write_lists();
         let [topology, nodes] = [SITES_FILE, NODES_FILE].map(|file| cluster.dir().join(file));
@@ -72,8 +79,6 @@ impl Cluster {
         let [topology, nodes] = [&topology, &nodes].map(|path| path.to_str().unwrap());
         cluster.roost(&["init", "--test-bed", "--topology", topology, "--nodes", nodes]).await.ok();
         cluster.relist().await;
-        cluster.start(&NYC);
-        cluster.until_healthy(&NYC).await;
         cluster
     }
 

@@ -64,12 +64,12 @@ async fn with_folders_of(recorded: &Path) -> Cluster {
 }
 
 /// What puts a clock just after the recording, so that nothing has expired.
-fn clock_offset_ms(recorded: &Path) -> i64 {
+fn seconds_to(recorded: &Path) -> i64 {
     let export = fs::read_to_string(recorded.join("export.jsonl")).unwrap();
     let header: Value = serde_json::from_str(export.lines().next().unwrap()).unwrap();
     let then = humantime::parse_rfc3339(header["began"].as_str().unwrap()).unwrap();
     let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
-    millis(then) + 3000 - millis(SystemTime::now())
+    (millis(then) + 3000 - millis(SystemTime::now())) / 1000
 }
 
 /// As `roost accept-time` does on a machine whose clock is the node's. The command itself would find
@@ -81,10 +81,9 @@ async fn order_own_time(node: &Client) -> Option<()> {
     node.request(Method::PUT, time::PATH, &Order { process, order }).await.ok()
 }
 
-/// Starts the nodes as a test bed whose machines have rebooted, and show the time of the recording.
-async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
-    let offset_ms = clock_offset_ms(recorded);
-    let names = cluster.names();
+/// Starts the nodes as a test bed whose machines have rebooted.
+fn start_with_shifted_clocks(cluster: &mut Cluster, seconds: i64) {
+    let (names, offset_ms) = (cluster.names(), seconds * 1000);
     let faults = json!({"clocks": BTreeMap::from_iter(names.iter().map(|name| (name, offset_ms)))});
     for folder in names.iter().map(|name| cluster.dir().join(name)) {
         let mut config = read_config(&folder);
@@ -97,6 +96,11 @@ async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
         let _ = fs::remove_file(folder.join("data/clock"));
     }
     cluster.start(&names);
+}
+
+async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
+    start_with_shifted_clocks(cluster, seconds_to(recorded));
+    let names = cluster.names();
     let token = cluster.token(&["admin", "test"]).await;
     for name in &names {
         let node = cluster.builder(name).token(&token).without_retries().build().unwrap();
@@ -154,12 +158,14 @@ async fn open_folders(release: &str, can_roll: bool) {
 }
 
 async fn import_export(release: &str) {
-    let (recorded, mut cluster) = (unpack(release), Cluster::empty());
+    // It has no HTTPS, whose certificates would be too new for the command's clock.
+    let (recorded, mut cluster) = (unpack(release), Cluster::stopped_test_bed().await);
+    let shift = seconds_to(recorded.path());
+    start_with_shifted_clocks(&mut cluster, shift);
+    cluster.until_healthy(&NYC).await;
     cluster.preload(&["upgrade/shifted_clock.c"]);
-    let shift = clock_offset_ms(recorded.path()) / 1000;
-    cluster.environment.push(("CLOCK_SHIFT_SECONDS", shift.to_string()));
-    cluster.command_environment = cluster.environment.clone();
-    cluster.run_dev().await;
+    cluster.command_environment = std::mem::take(&mut cluster.environment);
+    cluster.command_environment.push(("CLOCK_SHIFT_SECONDS", shift.to_string()));
     let file = recorded.path().join("export.jsonl").display().to_string();
     cluster.roost(&["import", &file, "--accept", "torn-cut,unknown-expiry"]).await.ok();
     cluster.resume().await;

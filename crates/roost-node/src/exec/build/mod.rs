@@ -147,6 +147,11 @@ impl Build {
         GapsRevision(config.change_count(), self.news_heard.load(Ordering::Acquire))
     }
 
+    /// Whether the node served with another build before it was started.
+    pub fn has_changed(&self) -> bool {
+        self.start == Start::OtherBuild
+    }
+
     pub fn is_admitted(&self) -> bool {
         matches!(self.verdict.get(), Some(Ok(())))
     }

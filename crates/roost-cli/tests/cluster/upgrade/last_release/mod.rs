@@ -212,9 +212,20 @@ async fn any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down(
     let london = Vec::from_iter(cluster.names().into_iter().filter(|it| it.starts_with("lon")));
     let writers = Writers::start_local(&cluster, &NYC);
     writers.make_progress(10).await;
-    cluster.kill(&london).await;
 
-    for upgraded in [2, 3, 5] {
+    // London has the ledger, so these cannot have their build admitted, and must take no shard back.
+    cluster.kill(&london).await;
+    cluster.kill(&NYC[..2]).await;
+    cluster.binary = ROOST.into();
+    cluster.start(&NYC[..2]);
+    writers.make_progress(500).await;
+
+    for (upgraded, next) in [(2, &NYC[2..2]), (3, &NYC[2..3]), (5, &NYC[3..])] {
+        cluster.binary = last_release();
+        cluster.start(&london);
+        cluster.until_healthy(&cluster.names()).await;
+        roll_out(&mut cluster, &writers, next, ROOST).await;
+        cluster.kill(&london).await;
         for pair in (0..NYC.len()).flat_map(|second| (0..second).map(move |it| [it, second])) {
             cluster.kill(&pair.map(|it| NYC[it])).await;
             for node in pair {
