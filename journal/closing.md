@@ -65,11 +65,16 @@ Every refused `send` or callback is now kept, through a delete too. That removed
 
 ## Rests
 
-An object used to rest for its node's or its receiver's backlog, after eight items, and so an order could miss its deadline for a neighbour's flood. It now rests only for 4,096 outputs of its own.
+An object used to rest once its timers had sent eight items of any kind beside a full backlog. So an order could miss its deadline for a neighbour's flood.
+
+| An object rests | Result |
+|---|---|
+| Only for 4,096 unfinished outputs of its own | Built first. Many objects that each stay under that queue without a bound, and four stories failed: twenty tickers, or a thousand objects with 24 timers each, passed twice a node's limit on effects, and twenty outran one receiver |
+| **Also if it adds to a full backlog in which it already has an output** | Built. Those stories pass with their limits. A first notice costs no rest, and a rest ends once the object's own outputs have left that backlog |
+
+A rest can no longer erase anything. It can still let a timer that deletes nothing pass a step, if its object writes to a swamped receiver twice.
 
 Only outputs that end without a step of the object are counted. Counting its effects' rows would leave it resting for good after a failover, since each then needs a step to run again.
-
-**What that gave up.** Many objects that each stay under the limit can queue without a bound. Three stories that passed now fail, and are kept as known bugs with their limits: twenty tickers pass twice a node's limit on effects, so do a thousand objects with 24 timers each, and twenty tickers outrun one receiver.
 
 ## The generated test
 

@@ -1,6 +1,6 @@
 # A resting object's deadline passes the work that would have met it
 
-**Fixed** by [closing, and rests for an object's own outputs](../closing.md). The rest of this is the first, partial fix. A model tester showed it for [rests on full disks](timers-fill-disks.md), which were undone, and then with no fault, on 0.3.0 too. Beside a busy receiver, 15 orders of 15 were erased.
+**Fixed** by [closing, and rests that go by an object's own outputs](../closing.md). The rest of this is the first, partial fix. A model tester showed it for [rests on full disks](timers-fill-disks.md), which were undone, and then with no fault, on 0.3.0 too. Beside a busy receiver, 15 orders of 15 were erased.
 
 **How it shows.** An order's timer sends a message that has no room, so the order rests. Its next steps wait, and its deadline falls due meanwhile. When it wakes, the deadline runs ahead of the step that would have booked it.
 

@@ -35,8 +35,8 @@ impl Owner<'_> {
             state.send_slot(txn, stray);
         }
         self.review_held_mail();
-        while let Some((key, pause)) = self.tasks().next_resting() {
-            self.with_object(&key, |owner, object| owner.tasks().review_rest(object, pause));
+        while let Some((key, rest)) = self.tasks().next_resting() {
+            self.with_object(&key, |owner, object| owner.tasks().review_rest(object, rest));
         }
         while let Some(key) = self.tasks().next_closing() {
             self.with_object(&key, |owner, object| owner.tasks().review_closing(object));

@@ -195,6 +195,13 @@ impl EffectPlaces {
         self.is_backlog_full() && self.by_tenant.get(&tenant_of(object)).is_some_and(has_share)
     }
 
+    /// By half, which requests alone never bring about, so they cannot hold timers up.
+    pub fn is_in_overgrown_backlog(&self, object: &ObjectKey) -> bool {
+        self.waiting >= self.backlog() * 3 / 2
+            && self.is_backlog_full_for(object)
+            && self.count_of(object) > 0
+    }
+
     pub fn is_queue_full(&self) -> bool {
         self.waiting >= MAX_QUEUED
     }

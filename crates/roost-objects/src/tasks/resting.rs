@@ -1,8 +1,11 @@
 //! Slows timers that make effects or messages faster than those can be handled.
 //!
-//! An object *rests* while too many of its own are unfinished: neither its alarms nor its own effects and
-//! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
-//! timer, and no caller waits for the backlog. A new leader finds the object by its alarm, so no rest is stored.
+//! An object *rests* if its timer adds to a full backlog in which it already has unfinished outputs, or
+//! if it has very many anywhere. So nobody rests for a first notice to a busy receiver.
+//!
+//! Neither its alarms nor its own effects and their results then wake it. A call or a message still does,
+//! and runs all that is due first. So nothing passes a timer, and no caller waits for the backlog. A new
+//! leader finds the object by its alarm, so no rest is stored.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +14,8 @@ use roost_api::runtime::Changes;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
-use super::{Task, Tasks};
+use super::swamped::receivers_of;
+use super::{MailRoom, Task, Tasks};
 use crate::object::Object;
 use crate::rows::{EFFECT, Lineage, RowsExt, TaskId};
 
@@ -22,9 +26,16 @@ pub const MAX_UNFINISHED_OUTPUTS: usize = 4096;
 const FIRST_PAUSE: Duration = Duration::from_millis(16);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// By the next review of each object that rests, the pause before that.
+/// By the next review of each object that rests.
 #[derive(Default)]
-pub struct TimerRests(BTreeMap<(Instant, ObjectKey), Duration>);
+pub struct TimerRests(BTreeMap<(Instant, ObjectKey), TimerRest>);
+
+/// What the timer's turn added, and the pause before the next review.
+pub struct TimerRest {
+    has_effects: bool,
+    receivers: Vec<ObjectKey>,
+    pause: Duration,
+}
 
 impl TimerRests {
     pub fn wake_at(&self) -> Option<Instant> {
@@ -36,9 +47,31 @@ impl Tasks<'_, '_> {
     /// One of the object's timers is about to make these changes.
     pub fn slow_timers(&mut self, object: &mut Object, changes: &Changes) {
         let adds_outputs = !changes.effects.is_empty() || !changes.messages.is_empty();
-        if adds_outputs && !object.is_resting && self.has_too_many_outputs(object) {
-            self.rest(object, FIRST_PAUSE);
+        if adds_outputs && !object.is_resting {
+            let (has_effects, receivers) =
+                (!changes.effects.is_empty(), receivers_of(object, changes).collect());
+            self.rest_if_needed(object, TimerRest { has_effects, receivers, pause: FIRST_PAUSE });
         }
+    }
+
+    fn rest_if_needed(&mut self, object: &mut Object, rest: TimerRest) {
+        object.is_resting =
+            self.has_too_many_outputs(object) || self.is_in_full_backlog(object, &rest);
+        if object.is_resting {
+            let review_at = self.txn.cx.now.instant + rest.pause;
+            self.state.rests.0.insert((review_at, object.key.clone()), rest);
+        }
+    }
+
+    /// Whether it has earlier outputs where the turn added more, and too many wait there.
+    fn is_in_full_backlog(&mut self, object: &Object, rest: &TimerRest) -> bool {
+        let now = self.txn.cx.now.instant;
+        rest.has_effects && self.places.lock().is_in_overgrown_backlog(&object.key)
+            || rest.receivers.iter().any(|to| {
+                self.awaits(object, to)
+                    && (self.state.swamped.has(now, to)
+                        || self.room_for_mail([to.clone()].into_iter()) == MailRoom::None)
+            })
     }
 
     fn has_too_many_outputs(&self, object: &Object) -> bool {
@@ -56,11 +89,6 @@ impl Tasks<'_, '_> {
         messages + self.places.lock().count_of(&object.key)
     }
 
-    fn rest(&mut self, object: &mut Object, pause: Duration) {
-        object.is_resting = true;
-        self.state.rests.0.insert((self.txn.cx.now.instant + pause, object.key.clone()), pause);
-    }
-
     /// Queues an effect or its callback. If those woke a resting object, its due timers would ring first,
     /// so one that starts several effects would multiply them.
     pub(super) fn schedule_own(
@@ -75,17 +103,20 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// An object whose rest is to be [reviewed](Self::review_rest), and its last pause.
-    pub fn next_resting(&mut self) -> Option<(ObjectKey, Duration)> {
+    /// An object whose rest is to be [reviewed](Self::review_rest).
+    pub fn next_resting(&mut self) -> Option<(ObjectKey, TimerRest)> {
         let now = self.txn.cx.now.instant;
         let due = self.state.rests.0.first_entry().filter(|it| it.key().0 <= now)?;
-        let ((_, object), pause) = due.remove_entry();
-        Some((object, pause))
+        let ((_, object), rest) = due.remove_entry();
+        Some((object, rest))
     }
 
-    pub fn review_rest(&mut self, object: &mut Object, pause: Duration) {
-        if std::mem::take(&mut object.is_resting) && self.has_too_many_outputs(object) {
-            self.rest(object, LONGEST_PAUSE.min(2 * pause));
+    pub fn review_rest(&mut self, object: &mut Object, rest: TimerRest) {
+        if object.is_resting {
+            self.rest_if_needed(
+                object,
+                TimerRest { pause: LONGEST_PAUSE.min(2 * rest.pause), ..rest },
+            );
         }
     }
 }

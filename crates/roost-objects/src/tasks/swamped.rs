@@ -34,7 +34,7 @@ impl Swamped {
         self.0.insert(receiver, now + pause.min(LONGEST_PAUSE));
     }
 
-    fn has(&mut self, now: Instant, receiver: &ObjectKey) -> bool {
+    pub fn has(&mut self, now: Instant, receiver: &ObjectKey) -> bool {
         let is_paused = self.0.get(receiver).is_some_and(|&until| now < until);
         if !is_paused {
             self.0.remove(receiver);

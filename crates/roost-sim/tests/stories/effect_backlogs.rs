@@ -130,8 +130,7 @@ fn every_order_is_refunded_once_a_slow_bank_returns_from_an_outage() {
 
 // Three times as many timers as the backlog's limit come due, and each runs an effect.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit() {
+fn timers_keep_a_backlog_of_effects_within_twice_its_limit() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let node = sim.node("nyc1");
     sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
@@ -144,7 +143,7 @@ fn known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit() {
         calls.into_iter().for_each(|call| assert!(sim.wait_for(call).unwrap().answer.is_ok()));
     }
     let outgrows = sim.run_until(secs(60), |sim| load(sim, node).waiting > 2 * EFFECT_BACKLOG);
-    assert!(!outgrows, "KNOWN BUG: {:?}", load(&sim, node));
+    assert!(!outgrows, "{:?}", load(&sim, node));
 }
 
 /// Writes to a thousand diarists of the site, 2,000 a second. Returns how many were accepted.

@@ -1,4 +1,4 @@
-//! An object whose timers make more effects or messages than can be handled is slowed, and no other is.
+//! Timers that make more effects or messages than can be handled are slowed, and nobody else is.
 
 use std::time::Duration;
 
@@ -40,18 +40,6 @@ fn an_object_rests_while_too_many_of_its_own_effects_are_unfinished() {
     assert_eq!(sim.diary(node, "0@nyc1").unwrap().len(), 2 * each, "it goes on unasked");
 }
 
-// Twenty objects would make 20,000 effects in 4 s, and none ends for 8 s.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_timers_of_many_objects_keep_a_backlog_of_effects_within_twice_its_limit() {
-    let mut sim = cluster(&[5], 1);
-    let node = sim.node("nyc1");
-    sim.set_hazards(Hazards { effect_time: Some(secs(8)), ..Hazards::default() });
-    (0..20).for_each(|nth| start_ticking(&mut sim, node, &format!("{nth}@nyc1"), ms(4), None));
-    let outgrows = sim.run_until(secs(7), |sim| waiting_effects(sim, node) > 2 * EFFECT_BACKLOG);
-    assert!(!outgrows, "KNOWN BUG: each has too few of its own to rest");
-}
-
 // About a thousand effects end each second. If each callback let its timer ring, it would start 20,000.
 #[test]
 fn the_callbacks_of_a_resting_object_do_not_multiply_its_effects() {
@@ -71,10 +59,51 @@ fn the_callbacks_of_a_resting_object_do_not_multiply_its_effects() {
     assert_eq!(sim.diary(node, "0@nyc1").unwrap().len(), 2 * each, "each is charged and settled");
 }
 
+// Twenty objects would make 20,000 effects in 4 s, and none ends for 8 s.
+#[test]
+fn timers_that_set_themselves_again_keep_a_backlog_of_effects_within_twice_its_limit() {
+    let mut sim = cluster(&[5], 1);
+    let node = sim.node("nyc1");
+    sim.set_hazards(Hazards { effect_time: Some(secs(8)), ..Hazards::default() });
+    (0..20).for_each(|nth| start_ticking(&mut sim, node, &format!("{nth}@nyc1"), ms(4), None));
+    assert!(!sim.run_until(secs(7), |sim| waiting_effects(sim, node) > 2 * EFFECT_BACKLOG));
+    assert!(waiting_effects(&sim, node) > EFFECT_BACKLOG);
+
+    let before = sim.diary(node, "0@nyc1").expect("it answers calls").len();
+    sim.run_for(ms(10));
+    assert_eq!(sim.diary(node, "0@nyc1").unwrap().len(), before + 1, "a call passes no timer");
+    sim.set_hazards(Hazards::default());
+    sim.run_for(secs(15));
+    assert_eq!(sim.diary(node, "1@nyc1").unwrap().len(), 1000, "they go on unasked");
+}
+
+// About a thousand effects end each second. If each callback let its timer ring, they would start 20,000.
+#[test]
+fn so_do_timers_that_start_several_effects_with_callbacks_at_each_ring() {
+    let (mut sim, ids) = (cluster(&[5], 1), || (0..20).map(|nth| format!("{nth}@nyc1")));
+    let (node, each) = (sim.node("nyc1"), 1500);
+    sim.set_hazards(Hazards { effect_time: Some(secs(1)), ..Hazards::default() });
+    // These take the places one by one, so that results come evenly.
+    start_ticking(&mut sim, node, "first@nyc1", ms(1), None);
+    sim.run_for(secs(1));
+    for id in ids() {
+        let args = json!({"left": each, "count": 20, "gap_ms": 4});
+        write(&mut sim, node, &diarist_key(&id), "bill", args);
+    }
+    assert!(sim.run_until(secs(5), |sim| waiting_effects(sim, node) > EFFECT_BACKLOG));
+    let outgrows = |sim: &Sim| waiting_effects(sim, node) > EFFECT_BACKLOG * 13 / 8;
+    assert!(!sim.run_until(secs(12), outgrows));
+
+    sim.set_hazards(Hazards::default());
+    sim.run_for(secs(15));
+    for id in ids() {
+        assert_eq!(sim.diary(node, &id).unwrap().len(), 2 * each, "each is charged and settled");
+    }
+}
+
 // Twenty objects would each send 300 messages in 30 s, four times what the receiver can handle.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_timers_that_swamp_an_object_go_at_its_pace() {
+fn timers_that_swamp_an_object_go_at_its_pace() {
     let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
     let (node, clocks) = (sim.node("nyc2"), || (0..20).map(|nth| format!("{nth}@nyc2")));
     sim.slow_down("receive", ms(20));
@@ -82,8 +111,7 @@ fn known_bug_timers_that_swamp_an_object_go_at_its_pace() {
     sim.run_for(secs(30));
     let sent: usize = clocks().map(|id| sim.diary(node, &id).unwrap().len()).sum();
     let handled = sim.diary(node, hall).unwrap().len();
-    assert!(handled > 1200, "{handled} were handled");
-    assert!(sent < 2 * handled, "KNOWN BUG: {sent} were sent and {handled} handled");
+    assert!(handled > 1200 && sent < 2 * handled, "{sent} were sent and {handled} handled");
 }
 
 #[derive(State)]
