@@ -58,6 +58,12 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [crowds-that-watch](crowds-that-watch.md) | Read sets, a thread for watches, differences, resting copies and a beat for crowds |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
+| [rooms-in-the-node](rooms-in-the-node.md) | Seven rooms in a fixed order, and four crates split off |
+| [beside-one-release](beside-one-release.md) | Only 0.4.0 runs beside this release, and what stays for stored data |
+| [use-what-exists](use-what-exists.md) | Which hand-written parts a library replaced, and which it could not |
+| [outside-keys](outside-keys.md) | A tenant's key signs for users only |
+| [cluster-settings](cluster-settings.md) | Lists that hold for every node, and private hosts for one tenant |
+| [revoking-without-a-fence](revoking-without-a-fence.md) | A dead node's key is revoked while its disk may still be needed |
 | [wire-versions](wire-versions.md) | One wire version is in force for the whole cluster, so a release works beside the next |
 | [dropping-wire-4](dropping-wire-4.md) | Only the last release runs beside this one; older folders are upgraded while stopped |
 | [libraries](libraries.md) | Which plumbing comes from libraries, and why the rest does not |
@@ -93,6 +99,15 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [typescript-client](typescript-client.md) | Watches share one WebSocket, and a browser's calls stay on HTTP |
 | [call-cost](call-cost.md) | A busy client's calls move to a WebSocket, which no call waits for |
 | **Correctness** | |
+| [closing](closing.md) | A deadline waits for unfinished work |
+| [an-operators-word](an-operators-word.md) | Time that no clock measured needs an operator's word |
+| [shut-until-reconciled](shut-until-reconciled.md) | A restored tenant stays shut until it is reconciled |
+| [reads-that-could-be-written-back](reads-that-could-be-written-back.md) | An old build holds back only the reads that a client could write back |
+| [old-sdks](old-sdks.md) | No bundle with an SDK before 0.4.0 runs |
+| [route-terms](route-terms.md) | A route keeps its request's key, read and stamp |
+| [doubts](doubts.md) | A command that cannot vouch for its result fails |
+| [foreign-answers](foreign-answers.md) | Only a node's answer counts |
+| [trusting-a-store](trusting-a-store.md) | What the backup may believe of its store |
 | [bugs/](bugs) | One file for each bug: who found it, its cause, its fix or why it is still open, and its test |
 | [recovery-rule](recovery-rule.md) | Which disks a recovery may trust, with the argument and a model |
 | [fences](fences.md) | A fence's check is current, covers every shard, and holds until it acts |
@@ -136,6 +151,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [steady-tests](steady-tests.md) | Pauses find the tests that load does not |
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
+| [full-size](full-size.md) | 240 unchanged nodes on one machine, in dilated time |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [generator-rounds](generator-rounds.md) | A generator for six times a site's peak, and buyers with a connection each |
 | [emulated-arrivals](emulated-arrivals.md) | Emulated packets travel while their sender is busy, and what that alone gains |

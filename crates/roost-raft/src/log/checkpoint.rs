@@ -40,7 +40,7 @@ pub fn preamble<'a>(
 }
 
 #[derive(Default)]
-pub struct Restored {
+pub struct Replayed {
     /// `None` on an empty disk.
     pub known_shards: Option<u32>,
     pub states: BTreeMap<ShardId, PersistentState>,
@@ -48,8 +48,8 @@ pub struct Restored {
     pub emptied_stand_ins: usize,
 }
 
-pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage> {
-    let mut restored = Restored::default();
+pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Replayed, Damage> {
+    let mut restored = Replayed::default();
     if let Some(bytes) = replay.preamble {
         let Preamble { known_shards, states } = decode(&bytes)?;
         restored.known_shards = Some(known_shards);

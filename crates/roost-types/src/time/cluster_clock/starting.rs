@@ -44,7 +44,7 @@ pub(super) struct Starting {
 }
 
 /// What a node can tell from the clocks that it hears.
-enum Finding {
+enum FoundTime {
     /// It may take this time, unless it is still to hear more clocks.
     Time {
         time: i64,
@@ -87,13 +87,13 @@ impl ClusterClock {
         let finding = match self.find_by_running_clocks(&kept, floor, waited) {
             Some(finding) => finding,
             None if is_new => self.find_by_wall_clocks(start.starter, waited),
-            None => Finding::Unmeasured,
+            None => FoundTime::Unmeasured,
         };
         let awaited_order = std::mem::take(&mut start.awaits_order);
         match finding {
-            Finding::Time { time, is_final: true } => return self.begin_to_keep(time),
-            Finding::Time { time, .. } => self.set(time),
-            Finding::Unmeasured => {
+            FoundTime::Time { time, is_final: true } => return self.begin_to_keep(time),
+            FoundTime::Time { time, .. } => self.set(time),
+            FoundTime::Unmeasured => {
                 known.into_iter().for_each(|time| self.set(time));
                 start.awaits_order = start.starter != Starter::Joiner
                     && (waited >= PATIENCE || self.has_heard_everyone());
@@ -142,7 +142,7 @@ impl ClusterClock {
         kept: &[Range],
         floor: i64,
         waited: Duration,
-    ) -> Option<Finding> {
+    ) -> Option<FoundTime> {
         let mut running = self.current_times_in_reach();
         running.retain(|time| !time.is_far_behind(floor));
         let (source, has_waited) = match kept.first() {
@@ -158,18 +158,18 @@ impl ClusterClock {
         let is_final = has_waited && self.has_heard_a_whole_shard();
         // A long pause of one machine looks like a jump of the wall clocks, so it has measured nothing.
         if may_have_been_paused && source.is_far_behind(by_walls) && is_final {
-            return Some(Finding::Unmeasured);
+            return Some(FoundTime::Unmeasured);
         }
         // Wall clocks are more precise than a far node's reading. A short pause is made up at once,
         // since they would steer the time there anyway.
         let goes_by_walls = source.widened().contains(by_walls)
             || (may_have_been_paused && source.is_near(by_walls));
         let time = if goes_by_walls { by_walls } else { source.earliest };
-        Some(Finding::Time { time: time.max(floor), is_final })
+        Some(FoundTime::Time { time: time.max(floor), is_final })
     }
 
     /// For a node that hears of no earlier time at all.
-    fn find_by_wall_clocks(&self, starter: Starter, waited: Duration) -> Finding {
+    fn find_by_wall_clocks(&self, starter: Starter, waited: Duration) -> FoundTime {
         let walls = self.walls();
         let time = walls.bounds().earliest;
         let is_final = match starter {
@@ -182,7 +182,7 @@ impl ClusterClock {
                     || (self.has_heard_a_whole_shard() && waited >= PATIENCE)
             }
         };
-        Finding::Time { time, is_final }
+        FoundTime::Time { time, is_final }
     }
 
     /// A start waits for every member's log, and what a log says does not suffer from a slow answer. A wall
