@@ -31,7 +31,9 @@ export class Http {
 
   fetch(url: string, init: RequestInit): Promise<Response> {
     // A browser may otherwise answer a read from its cache, or queue it behind an equal one.
-    return (this.#custom ?? fetch)(url, { ...init, cache: "no-store" });
+    // Only a proxy redirects. To follow it would change the path or turn a write into a GET, and a
+    // node's refusal of that request would pass for one of this.
+    return (this.#custom ?? fetch)(url, { ...init, cache: "no-store", redirect: "manual" });
   }
 
   /** Throws if a header cannot be written, which no retry would mend. */

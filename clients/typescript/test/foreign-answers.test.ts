@@ -61,6 +61,17 @@ for (const [what, foreign] of Object.entries(FOREIGN)) {
   });
 }
 
+for (const status of [301, 302, 303, 307, 308]) {
+  test(`a ${status} is not followed, since a node would then answer another request`, async (t) => {
+    const elsewhere = await fakeGateway(t, problem(404, "not_applied"));
+    const location = `${elsewhere.url}/sorry`;
+    const door = await fakeGateway(t, (response) => response.writeHead(status, { location }).end());
+    const node = await gatewayDeafToProbes(t, answer("real", 3));
+    assert.equal((await logAt(door, node).call("append")).result, "real");
+    assert.equal(elsewhere.requests.length, 0);
+  });
+}
+
 test("a success that lacks the header which its gateway used to send is not a node's", async (t) => {
   const lookAlike = answer("queued", 1);
   for (const refusal of [lookAlike, timed(problem(404, "not_applied"))]) {
