@@ -100,12 +100,14 @@ test("an object's data shows though only one node can reach it", async () => {
   await page.close();
 });
 
+const NO_TOKEN = { code: "unauthenticated", detail: "", retryable: false, outcome: "not_applied" };
+
 test("the page asks for a token when the node does, and sends it from then on", async () => {
   const page = await browser.newPage();
   await page.route("**/v1/admin/node", (route) =>
     route.request().headers().authorization === "Bearer a.b.c"
       ? route.continue()
-      : route.fulfill({ status: 401 }),
+      : route.fulfill({ status: 401, json: NO_TOKEN }),
   );
   await page.goto(`${urlOf(0)}/console`);
   await page.getByLabel("Admin token").fill(" a.b.c ");
@@ -115,9 +117,34 @@ test("the page asks for a token when the node does, and sends it from then on", 
 
 test("metros that are cut apart are named, though every node is up", async () => {
   const page = await browser.newPage();
-  await page.route(`${urlOf(0)}/v1/admin/reach`, (route) => route.fulfill({ json: ["lon1"] }));
+  await page.route(`${urlOf(0)}/v1/admin/reach`, (route) =>
+    route.fulfill({ json: ["lon1"], headers: { "roost-time": "0" } }),
+  );
   await page.goto(`${urlOf(0)}/console`);
   await page.getByText("10 of 10 nodes are up. Calls fail from: nyc1 to lon1.").waitFor();
+});
+
+test("a proxy's 200 is not taken for a node's answer", async () => {
+  const page = await browser.newPage();
+  await page.route(`${urlOf(1)}/**`, (route) => route.fulfill({ json: { healthy: true } }));
+  await page.route(`${urlOf(0)}/v1/admin/put-back`, (route) => route.fulfill({ json: {} }));
+  await page.goto(`${urlOf(0)}/console`);
+  await page.getByText("9 of 10 nodes are up. Down: nyc2-0.").waitFor();
+  await showData(page, "register", "reached");
+  await page.getByText("within reach").waitFor();
+  await page.close();
+});
+
+test("a node counts behind a proxy that drops its headers", async () => {
+  const page = await browser.newPage();
+  await page.route(`${urlOf(0)}/v1/**`, async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ status: response.status(), body: await response.body() });
+  });
+  await page.goto(`${urlOf(0)}/console`);
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
 });
 
 test("the map shows a site go down, even the one that served the page", async () => {

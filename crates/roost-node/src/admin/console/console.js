@@ -23,6 +23,7 @@ const ROUNDS_PER_LISTING = 10;
 const MAX_OBJECTS = 8;
 const MAX_ROWS = 12;
 const MAX_NAMES = 8;
+const ALWAYS_REFUSED = "/v1/objects/-/-/-/-";
 
 /** Kept only in memory, so it ends with the page. */
 let token = "";
@@ -46,10 +47,30 @@ const map = new WorldMap();
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** @param {string} url @param {RequestInit} options */
-function ask(url, options = {}) {
+function send(url, options = {}) {
   const headers = new Headers(token ? { authorization: `Bearer ${token}` } : {});
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  return fetch(url, { ...options, headers, signal }).catch(() => null);
+  return fetch(url, { ...options, headers, signal, redirect: "error" }).catch(() => null);
+}
+
+/** Whether it has the form of a node's error. @param {Response} reply */
+async function isProblem(reply) {
+  const copy = reply.clone();
+  const body = await copy.json().catch(() => null);
+  return ["code", "detail", "retryable", "outcome"].every((name) => body?.[name] !== undefined);
+}
+
+/**
+ * Null unless a node has answered, since a proxy may answer in its place with any status.
+ * @param {string} url @param {RequestInit} options
+ */
+async function ask(url, options = {}) {
+  const reply = await send(url, options);
+  if (!reply?.ok) return reply && (await isProblem(reply)) ? reply : null;
+  if (reply.headers.has("roost-time")) return reply;
+  // A proxy that drops the header drops it from a node's refusal too.
+  const refusal = await send(url.replace(/\/v1\/admin\/.*|\/v1\/cluster$/, ALWAYS_REFUSED));
+  return refusal && !refusal.headers.has("roost-time") && (await isProblem(refusal)) ? reply : null;
 }
 
 /** Resolves once the operator has given a token. @param {string} why */
