@@ -36,6 +36,12 @@ A client whose own types lack the member drops it under any build, and so does o
 
 We had expected to delete the space that ends a partial result. It stays: reads of members in no argument still go on, a handler must not move such a value, and owners of 0.4.0 send it for every member.
 
+## What it still misses
+
+A model tester kept the member in a new cell, and then in a row of any JSON. The old build met no row with a member that its type lacks, so it answered, and the write-back cleared the member.
+The rule looks at rows, but what a client holds is a result, and the record has no results. To stop every read of an object that has a field which the build lacks would make most rollbacks an outage.
+A fix needs each read's result in the record, so that only a method whose result has lost the member waits. Both cases have `known_bug_` tests.
+
 ## Entries beside a variant
 
 0.3.0 recorded no map beside an enum's variant, so an unknown member there may be an entry. 0.4.0 guarded it only at schema 1, since past that it may be what a migration left.

@@ -81,3 +81,41 @@ test("an older release serves every read if the member is in no argument", async
 test("a read that leaves out a member is caught", async () => {
   await assert.rejects(run(ARGUMENTS.text, true), /a member is lost/);
 });
+
+/** Ways to keep a ticket such that the older release meets no row with a member that its type lacks. */
+const UNSEEN_STORES = {
+  "a cell of its own": (isNewer: boolean) => `
+    cents = r.cell(t.int(), 0);
+    ${isNewer ? "scanned = r.cell(t.optional(t.boolean()), undefined);" : ""}
+    put = r.write({ args: { given: ticket } }, ({ given }) => {
+      this.cents.set(given.cents);
+      this.scanned?.set(given.scanned);
+    });
+    get = r.read({ returns: ticket }, () => ({ cents: this.cents.get(), scanned: this.scanned?.get() }));`,
+  "a row of any JSON": () => `
+    row = r.cell(t.json(), null);
+    put = r.write({ args: { given: ticket } }, ({ given }) => this.row.set(given));
+    get = r.read({ returns: ticket }, () => this.row.get());`,
+};
+
+type Till = Record<"put" | "get", Method<{ given?: object }, object>>;
+
+for (const [where, store] of Object.entries(UNSEEN_STORES)) {
+  test(`known_bug_: a member in ${where} outlasts a read under an older release and a write-back`, async () => {
+    const releaseOf = (isNewer: boolean) =>
+      entry(`
+        const ticket = t.object({ cents: t.int(), ${isNewer ? "scanned: t.optional(t.boolean())" : ""} });
+        class Till { ${store(isNewer)} }
+        export default r.app({ classes: { till: Till } });`);
+    await using world: World<App<{ till: new () => Till }>> = await World.create(releaseOf(true));
+    const [till, given] = [world.object("till", "t"), { cents: 900, scanned: true }];
+    await till.put({ given });
+    assert.deepEqual(await till.get({}), given);
+
+    await world.deploy(releaseOf(false));
+    const copy = await unlessItWaits(till.get({}));
+    await world.deploy(releaseOf(true));
+    if (copy !== undefined) await till.put({ given: copy });
+    assert.notDeepEqual(await till.get({}), given, "the known bug is fixed: expect them equal");
+  });
+}
