@@ -30,6 +30,8 @@ A call in the right form is taken without asking until its gateway has once sent
 
 - A probe first had to get `ok` from `/healthz`. Many proxies keep that path for themselves, and all their gateways would have looked dead. A probe that gets something else now asks for the refusal.
 - The Rust client read a refused WebSocket handshake from the bytes that came with its head. Those may be cut short or chunked, which the old list of statuses hid. It now asks the same path again by plain HTTP.
+- The TypeScript client let `fetch` follow redirects. A model tester's proxy passed a write on and answered 302, so the client sent a GET, and a real node refused that as `not_applied`. All 6 such writes had applied, and 14 of 16 redirects stopped failover. It now follows none, not even a 307, which may change the path.
+- The console took any 2xx JSON for a node's. It now keeps the same rule.
 - Five of our own mock nodes sent frames that no node sends, such as a version with no result. They now send whole ones.
 
 ## Cost
