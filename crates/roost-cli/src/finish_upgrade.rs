@@ -62,8 +62,12 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
 /// The tenants' keys that sign for servers only because every such key did before wire version 8.
 fn keys_to_review(config: &ClusterConfig, kept: &[String], doubts: &Doubts) -> Result<Vec<String>> {
     for id in kept {
-        let is_known = config.token_keys.iter().any(|key| key.id == *id && key.tenant.is_some());
-        anyhow::ensure!(is_known, "no tenant has a key with the id {id:?}");
+        let key = config.token_keys.iter().find(|key| key.id == *id && key.tenant.is_some());
+        let key = key.with_context(|| format!("no tenant has a key with the id {id:?}"))?;
+        anyhow::ensure!(
+            !key.users_only,
+            "the key {id} already signs for users only: use `roost key set {id} --servers yes`"
+        );
     }
     let changes = config.changes_after(0);
     let raise = ConfigChange::Map(MapChange::RaiseWireVersion(8));

@@ -126,7 +126,7 @@ impl Remote {
     /// Changes the configuration, and has every running node take that up. The others hear it from
     /// their peers once they are back.
     pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
-        let mut proposal = Proposal { after: 0, change };
+        let mut proposal = Proposal { after: 0, change, reviews_keys: true };
         let client = self.client()?;
         loop {
             proposal.after = self.config.change_count();

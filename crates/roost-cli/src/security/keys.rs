@@ -59,7 +59,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         Action::Add { tenant, file, audience, issuer, servers } => {
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
             let key = TokenKey { audience: Some(audience), issuer, users_only: !servers, ..key };
-            remote.propose(ConfigChange::AddTokenKey(key)).await?;
+            propose_checked(&mut remote, ConfigChange::AddTokenKey(key)).await?;
         }
         Action::Set { id, servers } => limit(&mut remote, id, servers != Some(true)).await?,
         Action::Remove { id } => {
@@ -86,9 +86,15 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
 }
 
 pub async fn limit(remote: &mut Remote, id: String, users_only: bool) -> Result<()> {
-    remote.propose(ConfigChange::LimitTokenKey { id, users_only }).await?;
+    propose_checked(remote, ConfigChange::LimitTokenKey { id, users_only }).await?;
     let heard = remote.tell_every_node().await;
     heard.context("the change is recorded, but is not in force everywhere; run it again")
+}
+
+/// A node of 0.4.0 would drop `users_only` unseen, and record a key that signs for servers.
+async fn propose_checked(remote: &mut Remote, change: ConfigChange) -> Result<()> {
+    remote.config.with_proposal(&change)?;
+    remote.propose(change).await
 }
 
 fn own_key(remote: &Remote) -> Option<String> {

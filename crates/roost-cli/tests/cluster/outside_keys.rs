@@ -9,14 +9,14 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, call};
 
-struct Service(&'static str, KeyPair);
+pub struct Service(&'static str, KeyPair);
 
 impl Service {
-    fn new(id: &'static str) -> Self {
+    pub fn new(id: &'static str) -> Self {
         Self(id, KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap())
     }
 
-    async fn register(&self, cluster: &Cluster, options: &[&str]) -> Option<String> {
+    pub async fn register(&self, cluster: &Cluster, options: &[&str]) -> Option<String> {
         let (x, file) =
             (URL_SAFE_NO_PAD.encode(self.1.public_key_raw()), cluster.dir().join("jwk"));
         let key = json!({"kid": self.0, "kty": "OKP", "crv": "Ed25519", "x": x});
@@ -93,4 +93,7 @@ async fn a_key_from_before_the_upgrade_goes_on_signing_for_servers_only_if_it_is
     cluster.roost(&["finish-upgrade"]).await.ok();
     assert_eq!(outside.statuses(&mut cluster, server()).await, AS_USER);
     assert_eq!(own.statuses(&mut cluster, server()).await, AS_SERVER);
+
+    let too_late = cluster.roost(&["finish-upgrade", "--servers", "sso"]).await.error();
+    assert!(too_late.contains("roost key set sso --servers yes"), "{too_late}");
 }

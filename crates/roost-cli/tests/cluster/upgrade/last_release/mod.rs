@@ -13,6 +13,7 @@ use super::queued_sale;
 use super::released_data::read_config;
 use crate::continuous::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, put, read, until};
+use crate::outside_keys::Service;
 
 pub fn last_release() -> String {
     std::env::var("ROOST_LAST").expect("scripts/test names the binary")
@@ -199,6 +200,32 @@ async fn a_cluster_that_has_not_finished_its_last_upgrade_is_told_to_do_so() {
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
     finish_upgrade(&cluster, 5).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn the_last_releases_nodes_are_not_offered_a_key_for_users_only() {
+    let mut cluster = founded_by_last_release().await;
+    cluster.binary = ROOST.into();
+    let refusal = Service::new("sso").register(&cluster, &[]).await;
+    assert!(refusal.is_some_and(|it| it.contains("only with --servers")));
+    assert!(!cluster.roost(&["key", "list"]).await.ok().contains("sso"));
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn the_last_releases_command_cannot_finish_an_upgrade_with_keys_to_review() {
+    let mut cluster = founded_by_last_release().await;
+    assert_eq!(Service::new("sso").register(&cluster, &[]).await, None);
+    let writers = Writers::start(&cluster, &NYC);
+    roll_out(&mut cluster, &writers, &NYC, ROOST).await;
+
+    cluster.binary = last_release();
+    let refusal = cluster.roost(&["finish-upgrade"]).await.error();
+    assert!(refusal.contains("the new release's `roost finish-upgrade`"), "{refusal}");
+    assert_eq!(formats(&cluster), everywhere(6, 5));
+    cluster.binary = ROOST.into();
+    cluster.roost(&["finish-upgrade", "--servers", "sso"]).await.ok();
 }
 
 /// A shard that may have lost entries waits for its audit, which the other metro cannot answer. So
