@@ -30,12 +30,15 @@ The prototype kept timers inside `epoll_wait`, and knew tokio's token for its wa
 
 ## Figures
 
-Smooth, seed 2, 3 s, K = 0.58, on 12 of 32 cores (Intel, model 207). Compilers took about half of those twelve all along, with a load average of 80 to 750. So each run took about 22 minutes, where the prototype's pace on a quiet machine would give ten, and **each raised the doubt that the machine was too busy.** They show that the instrument works, and are no baseline.
+Smooth, seed 2, K = 0.58, on 12 of 32 cores (Intel, model 207). Compilers took about half of those twelve all along, with a load average of 80 to 750. So a run of 3 s took 22 minutes, where the prototype's pace on a quiet machine would give ten. **These runs show that the instrument works, and are no baseline.**
 
 | Nodes | Near writes, p50 / p99 | Beyond their path | CPU, bytes and packets a request | Canary | Slowdown; time lost |
 |---|---|---|---|---|---|
-| Release 0.4.0 | 6.0 / 13.1 ms | 2.6 / 8.1 | 229 µs, 1,846, 1.33 | 219 µs | 222; 4.0% |
+| Release 0.4.0, over 3 s | 6.0 / 13.1 ms | 2.6 / 8.1 | 229 µs, 1,846, 1.33 | 219 µs | 222; 4.0% |
 | The prototype on it, over 1 s, on a quiet machine | 6.6 / 14.6 | 3.3 / 9.5 | 229 µs, 1.28 packets | 210 µs | 88; 0.1% of the drivers' |
+| 0.5.0 in the making, over 1 s, with no checkpoints | 6.7 / 35.9 | 3.2 / 31.4 | 238 µs, 2,202, 1.18 | 238 µs | 161; under 2% |
+
+The release's run came before both fixes under [wrong guesses](#wrong-guesses), and the last row's before that of `sched_yield`. In it one owner's shard thread was 89% busy, and that owner's p99 was 121 ms.
 
 The release's run checked 11.3 million requests to 1.1 million objects, and took 26 GiB.
 
@@ -51,6 +54,7 @@ The release's run checked 11.3 million requests to 1.1 million objects, and took
 ## Wrong guesses
 
 - That the time which threads *lost* was all the busy machine's doing. It was 4% at full size while mean lateness stayed at 20 µs, so the clock was made to slow for it too, up to three times its expected slowdown. It did not fall. By name, client threads had nearly all of it: when a socket woke one, it was given the time of an earlier ring of its `eventfd`, and so up to 0.15 ms for nothing. Comparing the event's token took their loss from 4.5% to 0.2%. The steering stays, for waits that are really long.
+- That `sched_yield` needs no hook. Locks yield while they spin, and on a shared core that sends a thread to the back of the queue. In one metro at 200,000 requests/s on a busy machine, shard threads lost 50% of their working time, and 2% once a yield returned at once. The prototype had no such hook either, so **its figures for full shard threads may be too high,** as may its finding that K overcharges a full thread. The sum over all nodes had hidden this, so one thread that is held up now raises a doubt by itself.
 - That uncharged phases can run at a fixed pace. While objects were made, threads stalled for up to 47 ms of emulated time, and nodes took `cart.add` for a slow handler.
 - That a small run is cheap beside a large one. On the same cores it had to run 200 to 800 times slower, since it waits in the same queues.
 - That a test of long work would show whether a woken thread starts from its waker's time. It passed with that code removed, since long work sleeps before it wakes anyone. The test now uses short work too. Four other planted bugs were caught at once.

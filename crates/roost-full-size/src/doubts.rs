@@ -6,6 +6,8 @@ use crate::options::K;
 use crate::steering::{LOSS, PRECISE};
 use crate::threads::NodeLoad;
 
+const MOST_LOST_BY_ONE: f64 = 0.05;
+
 pub struct Evidence<'a> {
     pub k: f64,
     pub cores_per_node: u32,
@@ -40,6 +42,13 @@ pub fn about(run: &Evidence<'_>) -> Vec<String> {
             lost * 100.0
         ));
     }
+    // One hot thread can make the whole tail, and a sum over all nodes hides it.
+    let threads = nodes.iter().flat_map(|node| node.threads.iter().map(move |it| (node, it)));
+    let worst = threads.max_by(|a, b| a.1.lost.total_cmp(&b.1.lost));
+    if let Some((node, thread)) = worst.filter(|(_, it)| it.lost > MOST_LOST_BY_ONE) {
+        let (name, node, percent) = (&thread.name, &node.node, thread.lost * 100.0);
+        doubts.push(format!("{name} of {node} waited for a real core {percent:.0}% of the time"));
+    }
     if !run.generator_kept_up {
         doubts.push("the generator fell behind".to_owned());
     }
@@ -54,6 +63,7 @@ mod tests {
     use roost_dilation::{MICRO, SECOND};
 
     use super::*;
+    use crate::threads::ThreadLoad;
 
     #[test]
     fn a_sound_run_raises_no_doubt_and_each_flaw_raises_its_own() {
@@ -64,6 +74,15 @@ mod tests {
             checkpointed: false,
             threads: Vec::new(),
         };
+        let thread = ThreadLoad {
+            name: "shard".into(),
+            tid: 1,
+            load: 0.8,
+            lost: 0.2,
+            wakes_per_second: 0.0,
+            socket_writes_per_second: 0.0,
+        };
+        let held_up = [NodeLoad { threads: vec![thread], ..node.clone() }];
         let totals =
             Totals { charged: SECOND, timed_wakes: 10, late: 200 * MICRO, ..Totals::default() };
         let sound = Evidence {
@@ -80,6 +99,7 @@ mod tests {
             (Evidence { cores_per_node: 7, ..sound }, "lon1-0 used 7.90"),
             (Evidence { totals: Totals { late: 500 * MICRO, ..totals }, ..sound }, "50 µs late"),
             (Evidence { totals: Totals { lost: SECOND / 20, ..totals }, ..sound }, "lost 5.0%"),
+            (Evidence { nodes: &held_up, ..sound }, "shard of lon1-0 waited"),
             (Evidence { generator_kept_up: false, ..sound }, "generator"),
             (Evidence { nodes_that_lasted: 0, ..sound }, "1 nodes restarted"),
         ] {

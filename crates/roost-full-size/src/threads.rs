@@ -29,6 +29,8 @@ pub struct ThreadLoad {
     pub tid: u32,
     /// The share of the time for which it was busy.
     pub load: f64,
+    /// The share of the time that it lost by waiting for a real core.
+    pub lost: f64,
     pub wakes_per_second: f64,
     pub socket_writes_per_second: f64,
 }
@@ -54,6 +56,7 @@ pub fn of_node(work: &Work, pid: u32) -> Vec<ThreadLoad> {
         name: name.clone(),
         tid: *tid,
         load: work.load(*totals),
+        lost: totals.lost as f64 / work.span as f64,
         wakes_per_second: per_second(totals.wakes),
         socket_writes_per_second: per_second(totals.socket_writes),
     };

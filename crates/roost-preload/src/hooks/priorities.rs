@@ -29,3 +29,13 @@ extern "C" fn nice(step: c_int) -> c_int {
         if libc::setpriority(libc::PRIO_PROCESS, 0, niceness) == 0 { niceness } else { -1 }
     }
 }
+
+/// Locks yield while they spin. On a shared core that would send the thread to the back of a long queue.
+#[unsafe(no_mangle)]
+extern "C" fn sched_yield() -> c_int {
+    if Process::get().is_some() {
+        return 0;
+    }
+    // SAFETY: it takes no pointer.
+    kernel::report(unsafe { kernel::call(libc::SYS_sched_yield, []) }) as c_int
+}
