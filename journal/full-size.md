@@ -38,7 +38,7 @@ Smooth, seed 2, K = 0.58, on 12 of 32 cores (Intel, model 207). Compilers took a
 | The prototype on it, over 1 s, on a quiet machine | 6.6 / 14.6 | 3.3 / 9.5 | 229 µs, 1.28 packets | 210 µs | 88; 0.1% of the drivers' |
 | 0.5.0 in the making, over 1 s, with no checkpoints | 6.7 / 35.9 | 3.2 / 31.4 | 238 µs, 2,202, 1.18 | 238 µs | 161; under 2% |
 
-The release's run came before both fixes under [wrong guesses](#wrong-guesses), and the last row's before that of `sched_yield`. In it one owner's shard thread was 89% busy, and that owner's p99 was 121 ms.
+The release's run came before both fixes under [wrong guesses](#wrong-guesses), and the last row's before that of `sched_yield`. In it one owner's shard thread was 89% busy, and that owner's p99 was 121 ms. No full-size run has yet ended with both fixes.
 
 The release's run checked 11.3 million requests to 1.1 million objects, and took 26 GiB.
 
