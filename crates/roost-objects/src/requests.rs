@@ -85,19 +85,21 @@ impl Owner<'_> {
             return None;
         }
         let request = &serving.delivery.request;
+        // Its gateway has yet to hear of the import, or it would have said what to do.
+        if matches!(request.caller, Caller::Server(_) | Caller::User(_))
+            && (request.operation.call().is_some()
+                || matches!(request.operation, Operation::Delete))
+            && self.txn.cx.map.refuses_clients(object.key.tenant())
+        {
+            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+            return None;
+        }
         let Some(call) = request.operation.call() else {
             // A write under a view would copy what it changes.
             drop(rows);
             self.serve_order(object, *serving);
             return None;
         };
-        // Its gateway has yet to hear of the import, or it would have said what to do.
-        if matches!(request.caller, Caller::Server(_) | Caller::User(_))
-            && self.txn.cx.map.refuses_clients(object.key.tenant())
-        {
-            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
-            return None;
-        }
         if !object.can_run() {
             let problem =
                 if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };

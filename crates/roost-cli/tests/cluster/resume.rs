@@ -1,6 +1,7 @@
 //! A restored tenant serves no client until `roost resume`, and everything says so.
 
 use roost_client::{Client, Error, Method, Protocol};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, call, get, put, read, until};
@@ -172,4 +173,38 @@ async fn the_orders_that_the_last_release_was_holding_go_on_and_charge_nothing()
         })
         .await;
     }
+}
+
+/// With no token to judge, the node takes requests before it has heard from any peer.
+#[tokio::test]
+async fn a_node_that_was_down_during_the_import_deletes_and_lists_nothing_as_it_starts() {
+    let (old, mut new) = tokio::join!(Cluster::production(), Cluster::test_bed());
+    put(&old.client("nyc1-0"), "r", "exported").await;
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+    let (informed, late) = NYC.split_at(4);
+    new.kill(late).await;
+    new.until_healthy(informed).await;
+    new.roost(&["import", &file]).await.ok();
+
+    informed.iter().for_each(|name| new.signal(name, Signal::STOP));
+    new.start(late);
+    let client = new.strict_client(late[0]);
+    let answers = async || client.request::<Value>(Method::GET, "/v1/cluster", &()).await.ok();
+    until("the node answers", answers).await;
+    let register = client.object("register", "r");
+    let (deleted, listed, ()) = tokio::join!(
+        register.delete(),
+        client.request::<Value>(Method::GET, "/v1/objects/register", &()),
+        async {
+            // The other two have reached the node by the time that these come back.
+            for _ in 0..20 {
+                answers().await;
+            }
+            informed.iter().for_each(|name| new.signal(name, Signal::CONT));
+        }
+    );
+    assert!(deleted.is_err() && listed.is_err(), "{deleted:?} and {listed:?}");
+    new.until_healthy(&NYC).await;
+    assert_eq!(new.stored("r").await, "exported");
 }

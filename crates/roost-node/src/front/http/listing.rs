@@ -24,9 +24,13 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     call::object_key(node, tenant, &class, "any")?;
     exchange.require(Method::GET)?;
     access::require_server(&grant.identity)?;
-    let (tenant, class) = (tenant.to_string(), class.into_owned());
-    let mut query =
-        IdQuery { tenant, class, prefix: String::new(), after: None, limit: DEFAULT_LIMIT };
+    let mut query = IdQuery {
+        tenant: tenant.to_string(),
+        class: class.into_owned(),
+        prefix: String::new(),
+        after: None,
+        limit: DEFAULT_LIMIT,
+    };
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()) {
         match &*name {
             "prefix" => query.prefix = value.into(),
@@ -41,5 +45,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
     }
     let _busy = exchange.place.busy();
-    Ok(json(&ids::page(&node.control, query).await?))
+    let page = ids::page(&node.control, query).await?;
+    // News of an import may have come just ahead of its ids.
+    access::require_open(node, tenant)?;
+    Ok(json(&page))
 }

@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use percent_encoding::percent_decode_str;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Operation, Placement, Request};
-use roost_sdk::runtime::Call;
+use roost_sdk::runtime::{Call, Caller};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
@@ -99,6 +99,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
 fn clears_way_for_import(exchange: &Exchange, Grant { identity, .. }: &Grant) -> bool {
     exchange.head.method == Method::DELETE
         && identity.is_admin
+        && exchange.node.folder().glance().map.refuses_clients(&identity.tenant)
         && !exchange.node.folder().config().unfinished_imports_into(&identity.tenant).is_empty()
 }
 
@@ -212,7 +213,10 @@ fn request_of(
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
         text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
-    let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
+    // A shut tenant's owners take a delete only in Roost's own name.
+    let is_own = clears_way_for_import(exchange, grant);
+    let caller = if is_own { Caller::Itself } else { grant.identity.caller.clone() };
+    let wrote = operation.writes();
     if wrote {
         exchange.account().admit_write()?;
     }
