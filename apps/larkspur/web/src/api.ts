@@ -51,9 +51,9 @@ export interface Api {
       refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
-    /** Lets the orders that are `held` after a restore go on, and all later ones until the next restore. First refund whatever this sale has charged and lost. With `new_halls`, that goes too for every hall that is made after the restore, so first refund the charges of all lost halls. */
-    resume_payments: {
-      args: { new_halls?: boolean | null };
+    /** Lets a hall that was put back take cards, though its audit has not passed. First refund the sales that it has forgotten, or give their buyers the seats again. */
+    reopen: {
+      args: { [key: string]: never };
       result: null;
       refusal: never;
       readOnly: false;
@@ -266,7 +266,7 @@ export interface Api {
       refusal: never;
       readOnly: true;
     };
-    /** Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not make. Run it after a restore, once the old cluster has stopped. The charges of a hall that is not here are refunded only if its id is among `lost_sales`. */
+    /** Refunds each charge of this tenant since the Unix time `since_ms` that a restore has lost. No other cluster may be selling the same halls. The charges of a hall that is not here, or that was put back, are refunded only if its id is among `lost_sales`. */
     start: {
       args: { lost_sales?: Array<string> | null; since_ms: number };
       result: null;
@@ -370,8 +370,6 @@ export type BuyersView = { chart: string; own: Array<OwnSeat> };
 
 export type Counts = { free: number; held: number; sold: number };
 
-export type Doubt = "charges_unlisted" | "charged_elsewhere";
-
 export type Opening = { admitted_per_second: number; seats: number };
 
 export type OwnSeat = { seat: number; state: "held"; until: Timestamp } | { checkout: string; seat: number; state: "paying" } | { seat: number; state: "sold" };
@@ -385,7 +383,7 @@ export type Problem = { code: string; detail: string; outcome: string; retryable
 
 export type Progress = { admitted: number; joined: number };
 
-export type Reason = "not_admitted" | "not_held" | "declined" | "payment_unanswered" | "paid_too_late";
+export type Reason = "not_admitted" | "not_held" | "declined" | "payment_unanswered" | "paid_too_late" | "hall_closed";
 
 export type Seat = { buyer: string | null; state: SeatState };
 
@@ -394,7 +392,7 @@ export type SeatState = "free" | "held" | "sold";
 export type SoldSeat = { buyer: string; seat: number };
 
 /** How far an order has got. `sold`, `failed` and `refunded` are final. */
-export type Stage = { reason: Doubt; stage: "held" } | { stage: "reserving" } | { stage: "paying" } | { stage: "sold" } | { reason: Reason; stage: "failed" } | { reason: Reason; stage: "refunding" } | { reason: Reason; stage: "refunded" };
+export type Stage = { stage: "reserving" } | { stage: "paying" } | { stage: "sold" } | { reason: Reason; stage: "failed" } | { reason: Reason; stage: "refunding" } | { reason: Reason; stage: "refunded" };
 
 export type Terms = { has_view: boolean; seat_price_cents: number; takes_cards: boolean };
 

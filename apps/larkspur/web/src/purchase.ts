@@ -23,6 +23,7 @@ const REASONS: Record<Reason, string> = {
   declined: "The card was declined.",
   payment_unanswered: "The bank did not answer.",
   paid_too_late: "The payment came too late.",
+  hall_closed: "This hall takes no cards just now. Please try again later.",
 };
 
 const PAUSE_MS = 1_000;
@@ -60,7 +61,7 @@ export async function follow(visit: Visit, view: View, order: Order, isRepeat = 
     // A watch is never behind what this client has seen, so it cannot then miss the order's start.
     await checkout.read("status");
     for await (const { result: status } of checkout.watch("status", {}, warnBy("stale-order"))) {
-      if (status && ["held", "reserving", "paying"].includes(status.stage)) {
+      if (status && ["reserving", "paying"].includes(status.stage)) {
         say("notice", describe(status, order));
         continue;
       }
@@ -122,8 +123,6 @@ function describeEnd(status: Stage | null, order: Order, view: View, isRepeat: b
 
 function describe(status: Stage, order: Order): string {
   switch (status.stage) {
-    case "held":
-      return "Your order is on hold until the shop is sure that you have not paid for it already.";
     case "reserving":
       return "Reserving your seats…";
     case "paying":
