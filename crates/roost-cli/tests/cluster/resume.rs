@@ -175,9 +175,9 @@ async fn the_orders_that_the_last_release_was_holding_go_on_and_charge_nothing()
     }
 }
 
-/// With no token to judge, the node takes requests before it has heard from any peer.
-#[tokio::test]
-async fn a_node_that_was_down_during_the_import_deletes_and_lists_nothing_as_it_starts() {
+/// The last node was down during the import, and has started while the others are paused. With no token
+/// to judge, it takes requests before it has heard from them. Returns a client of it.
+async fn cluster_with_a_node_that_missed_the_import() -> (Cluster, Client) {
     let (old, mut new) = tokio::join!(Cluster::production(), Cluster::test_bed());
     put(&old.client("nyc1-0"), "r", "exported").await;
     let file = new.dir().join("file").display().to_string();
@@ -190,8 +190,24 @@ async fn a_node_that_was_down_during_the_import_deletes_and_lists_nothing_as_it_
     informed.iter().for_each(|name| new.signal(name, Signal::STOP));
     new.start(late);
     let client = new.strict_client(late[0]);
-    let answers = async || client.request::<Value>(Method::GET, "/v1/cluster", &()).await.ok();
-    until("the node answers", answers).await;
+    until("the node answers", async || describe_cluster(&client).await).await;
+    (new, client)
+}
+
+async fn describe_cluster(client: &Client) -> Option<Value> {
+    client.request(Method::GET, "/v1/cluster", &()).await.ok()
+}
+
+#[tokio::test]
+async fn a_node_that_missed_the_import_does_not_say_what_there_is_to_reconcile() {
+    let (_cluster, client) = cluster_with_a_node_that_missed_the_import().await;
+    let plan = client.request::<Value>(Method::PUT, "/v1/admin/reconciling/plan", &"default").await;
+    assert!(plan.unwrap_err().is_passing());
+}
+
+#[tokio::test]
+async fn a_node_that_missed_the_import_deletes_and_lists_nothing_as_it_starts() {
+    let (new, client) = cluster_with_a_node_that_missed_the_import().await;
     let register = client.object("register", "r");
     let (deleted, listed, ()) = tokio::join!(
         register.delete(),
@@ -199,9 +215,9 @@ async fn a_node_that_was_down_during_the_import_deletes_and_lists_nothing_as_it_
         async {
             // The other two have reached the node by the time that these come back.
             for _ in 0..20 {
-                answers().await;
+                describe_cluster(&client).await;
             }
-            informed.iter().for_each(|name| new.signal(name, Signal::CONT));
+            NYC[..4].iter().for_each(|name| new.signal(name, Signal::CONT));
         }
     );
     assert!(deleted.is_err() && listed.is_err(), "{deleted:?} and {listed:?}");

@@ -138,6 +138,8 @@ pub(crate) async fn serve(
             backup::put_back(node, parse(body)?).await?
         }
         "/v1/admin/reconciling/plan" if methods.take(Method::PUT) => {
+            // A node that has missed the app's deploy would find nothing to reconcile.
+            ledger::refresh(node).await?;
             json(&reconciling::plan(node, &parse::<String>(body)?)?)
         }
         "/v1/admin/reconciling/call" if methods.take(Method::PUT) => {
