@@ -77,10 +77,10 @@ impl ClusterConfig {
         Ok(())
     }
 
-    /// The hosts in a node's file were listed for the tenants of that time.
+    /// The hosts in a node's file, and those of a removed tenant of its name, were listed for others.
     pub(super) fn close_private_hosts_to_new(&mut self, tenant: &str) {
         if self.map.wire_8_in_force() {
-            self.settings.private_hosts.entry(tenant.to_owned()).or_default();
+            self.settings.private_hosts.insert(tenant.to_owned(), Vec::new());
         }
     }
 }
