@@ -30,9 +30,10 @@ An import takes its floor of versions from the cluster's time, so it holds that 
 Following it would need no operator, but would bring back a late time that the nodes avoid today, and that the model's test of one paused machine forbids. So they still wait there. Mending the clocks ends that wait, and so does an order.
 
 **"Wall clocks cap another metro's time."** That was how clocks that are slow by less than an outage made the time late, or made the nodes wait. A metro that reboots now takes the earliest time that it hears of.
-The price is that a false word in one metro reaches another that reboots, even if that one's clocks are right.
+The price was that a false word in one metro reached another that rebooted, even if that one's clocks were right. A story that forbade this was turned round to expect it.
+A model tester showed the loss on real processes: with London an hour ahead, New York rebooted and freed its holds. So the cap is back as a wait, and never as a time. Its price is that three clocks that lose over 10 s of an outage keep their metro waiting until they are set.
 
-**A keeper that has missed a jump back** was also capped by wall clocks. Ignoring all such keepers would strand a metro beside one that never needed the jump. An order reaches all nodes but two, so three such keepers count, and fewer do not.
+**A keeper that has missed a jump back** was capped by wall clocks. Ignoring all such keepers would strand a metro beside one that never needed the jump. An order reaches all nodes but two, so three such keepers count, and fewer do not.
 
 ## What it costs
 

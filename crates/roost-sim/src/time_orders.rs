@@ -1,11 +1,14 @@
 //! The operator who runs `roost accept-time`, and the checks that a story needs one.
 
+use std::cmp::Ordering;
+
 use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::time::{MAX_STEERING, OperatorsClock, TimeOrder, Timestamp};
 
 use crate::Sim;
+use crate::dice::ms;
 use crate::time_errors::HARMLESS;
 
 /// An operator who expects these nodes to wait for the time.
@@ -100,7 +103,8 @@ impl Sim {
     }
 
     /// Nothing is done while a clock among them has kept running, so a node that fails to take its
-    /// time fails the story. The one exception is a lone clock that three wall clocks are far ahead of.
+    /// time fails the story. The exceptions are a lone clock that three wall clocks are far ahead of,
+    /// and another metro's time that three are far behind.
     pub(crate) fn end_any_wait_for_time_among(&mut self, nodes: &[NodeId]) {
         let waiting = Vec::from_iter(nodes.iter().copied().filter(|&id| self.awaits_order(id)));
         if waiting.is_empty() {
@@ -109,8 +113,11 @@ impl Sim {
         let keepers = Vec::from_iter(nodes.iter().copied().filter(|&id| self.keeps_time(id)));
         match keepers[..] {
             [] => self.assert_all_rebooted(nodes),
-            [lone] if self.most_clocks_are_far_ahead_of(lone, &waiting) => {
+            [lone] if self.most_clocks_are_far_from(lone, &waiting, Ordering::Greater) => {
                 self.tally.note("waits beside a lone clock");
+            }
+            _ if self.only_strangers_far_ahead_keep_time(&keepers, &waiting) => {
+                self.tally.note("waits beside a metro that is ahead");
             }
             _ => return,
         }
@@ -124,7 +131,9 @@ impl Sim {
     /// The order of an operator who mends no clock, amid faults. Returns whether it is needed no more.
     pub(crate) fn try_to_give_time(&mut self) -> bool {
         let has_time = self.nodes().any(|id| self.keeps_time(id));
-        if !has_time {
+        if !has_time && self.waits_for_time() {
+            let running = Vec::from_iter(self.nodes().filter(|&id| self.core(id).is_some()));
+            self.assert_all_rebooted(&running);
             self.accept_true_time();
         }
         has_time
@@ -150,13 +159,22 @@ impl Sim {
         }
     }
 
-    fn most_clocks_are_far_ahead_of(&self, keeper: NodeId, waiting: &[NodeId]) -> bool {
+    fn only_strangers_far_ahead_keep_time(&self, keepers: &[NodeId], waiting: &[NodeId]) -> bool {
+        let mut fellows = waiting.iter().flat_map(|&id| self.fellows_by_shard(id)).flatten();
+        !fellows.any(|it| keepers.contains(&it))
+            && keepers.iter().any(|&it| self.most_clocks_are_far_from(it, waiting, Ordering::Less))
+    }
+
+    /// Whether three wall clocks of a waiting node's shard are far to that `side` of the keeper's time.
+    fn most_clocks_are_far_from(&self, keeper: NodeId, waiting: &[NodeId], side: Ordering) -> bool {
         let skew_ms = self.core(keeper).map_or(0, |it| it.context().clock.skew_ms());
         let error_ms = self.wall_offset_ms(keeper) - skew_ms;
-        let is_ahead =
-            |it: &&NodeId| self.wall_offset_ms(**it) - error_ms > MAX_STEERING.as_millis() as i64;
+        let is_far = |it: &&NodeId| {
+            let lead_ms = self.wall_offset_ms(**it) - error_ms;
+            lead_ms.cmp(&0) == side && ms(lead_ms.unsigned_abs()) > MAX_STEERING
+        };
         let mut shards = waiting.iter().flat_map(|&id| self.fellows_by_shard(id));
-        shards.any(|voters| voters.iter().filter(is_ahead).count() > HARMLESS)
+        shards.any(|voters| voters.iter().filter(is_far).count() > HARMLESS)
     }
 
     fn has_three_right_clocks(&self, id: NodeId, in_reach: &[NodeId]) -> bool {

@@ -107,11 +107,22 @@ fn a_node_that_a_metro_ahead_wanted_as_a_spare_does_not_take_its_time_at_a_resta
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
-/// It cannot tell this from a long outage in which its own clocks stood still.
 #[test]
-fn assumed_a_metro_that_reboots_takes_the_time_of_the_only_other_even_after_a_false_word_there() {
+fn a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_ahead() {
     let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
+    sim.nodes().take(5).for_each(|id| sim.restart(id));
+    sim.run_for(secs(10));
+    // It cannot tell this from a long outage in which its own clocks stood still.
+    assert!(sim.waits_for_time());
+    sim.accept_true_time();
+    assert_eq!(chart(&mut sim, &hall), "h.");
+}
+
+/// No node can tell this from a long outage beside a metro that is right.
+#[test]
+fn assumed_a_metro_that_reboots_with_fast_clocks_follows_a_false_word_in_the_only_other() {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.nodes().take(5).for_each(|id| sim.restart(id));
     sim.run_for(secs(10));
     assert_eq!(chart(&mut sim, &hall), "..");

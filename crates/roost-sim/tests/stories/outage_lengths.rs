@@ -59,9 +59,18 @@ fn a_node_that_is_still_joining_keeps_fast_clocks_from_measuring_a_power_cut() {
     assert_on_time(&mut shop);
 }
 
+/// No node can tell this from right clocks beside a region that is ahead.
+#[test]
+fn another_region_casts_doubt_on_clocks_that_are_slow_by_less_than_the_outage() {
+    let mut shop = Shop::open_in(&[5, 5]);
+    interrupt(&mut shop, 5, -60_000);
+    shop.end_wait_by_mending_clocks();
+    assert_on_time(&mut shop);
+}
+
 #[test]
 fn another_region_measures_a_power_cut() {
-    for offset_ms in [HOUR_MS, 31 * DAY_MS, -60_000, -40 * DAY_MS] {
+    for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
         let mut shop = Shop::open_in(&[5, 5]);
         interrupt(&mut shop, 5, offset_ms);
         assert_on_time(&mut shop);
@@ -151,8 +160,7 @@ fn a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_rebo
         shop.sim.run_for(secs(2));
         shop.sim.mend_links();
         shop.sim.run_for(secs(10));
-        shop.sim.accept_time();
-        shop.sim.run_for(secs(3));
+        shop.give_false_time();
         shop.sim.go_without_lost_shards();
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(-HOUR_MS..=5 - HOUR_MS);

@@ -69,7 +69,7 @@ impl Shop {
         assert_eq!(self.sim.owner(&self.hall), None);
     }
 
-    /// For a wait beside one machine that has not rebooted.
+    /// For a wait beside a clock that kept running.
     #[track_caller]
     pub fn end_wait_by_mending_clocks(&mut self) {
         self.assert_it_waits_for_the_time();

@@ -152,12 +152,20 @@ impl ClusterClock {
                 waited >= PATIENCE / 2 || self.has_heard_its_contacts(),
             ),
         };
-        let by_walls = self.walls().bounds().nearest_to(source.earliest);
+        let walls = self.walls().bounds();
+        let by_walls = walls.nearest_to(source.earliest);
         let is_alone = running.iter().filter(|it| it.is_near(source.earliest)).count() < 2;
         let may_have_been_paused = is_alone && by_walls > source.earliest && self.seeks_time();
         let is_final = has_waited && self.has_heard_a_whole_shard();
         // A long pause of one machine looks like a jump of the wall clocks, so it has measured nothing.
-        if may_have_been_paused && source.is_far_behind(by_walls) && is_final {
+        let is_long_pause = may_have_been_paused && source.is_far_behind(by_walls);
+        // Another metro may be ahead after a false order, which must not expire this one's objects.
+        // Wall clocks that are behind the logs are plainly wrong, and have no say.
+        let may_be_ahead = kept.is_empty()
+            && self.seeks_time()
+            && walls.is_far_behind(source.earliest)
+            && !walls.is_far_behind(floor);
+        if (is_long_pause || may_be_ahead) && is_final {
             return Some(FoundTime::Unmeasured);
         }
         // Wall clocks are more precise than a far node's reading. A short pause is made up at once,
