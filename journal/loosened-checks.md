@@ -24,7 +24,30 @@ A model reviewer listed three more in 75bce239. They were put right with [the ru
 | Health within 15 s of healing (83e4e8ba) | Any doubt after enough far jumps let it mend every clock, and accept the time. | It gives an order only from a right clock, and mends clocks only if no waiting node has three right ones. |
 
 The last two take a step only if a node waits and none has the time. They then assert, by the simulator's own record of boots, that every member's machine has rebooted or lost its data folder.
-There is one other case, in which those two checks are still looser than before 83e4e8ba: exactly one node has the time, and three wall clocks of a shard are over 10 s ahead of it. Serving there would be wrong after a pause.
+In two other cases those two checks are still looser than before 83e4e8ba. In one, exactly one node has the time, and three wall clocks of a shard are over 10 s ahead of it. Serving there would be wrong after a pause.
+In the other, only nodes outside the waiting ones' shards have the time, and three wall clocks are over 10 s behind it. Serving there would be wrong after a false word elsewhere.
 
 One more check changed with that rule. `what_is_not_yet_shipped_outlasts_checkpoints_and_a_power_cut` counted a backup's windows as soon as any later time could be restored. Under other dice that was a new base, whose log had yet to be shipped.
 It now ships for up to a second until there is one window, which a real gap never gives.
+
+## A second reading
+
+A model tester who had written none of them read those changes, and the ones that came with [running beside one release](beside-one-release.md).
+
+| Check | Verdict |
+|---|---|
+| A leader's time after a start (5c1fda8a) | Stricter than before that commit. The founding excuse is now each shard's, but ends once any member has led. |
+| Service within 10 s of a recovery (98cea0e9) | The limit is as before, and any step is asserted to be needed. |
+| Health within 15 s (83e4e8ba) | As before, but for the two cases above. Each needs three clocks that contradict the time, and the check asserts that from the simulator's own offsets. |
+| The order that follows a random power cut | **Tightened.** It asserted nothing, so it would have hidden a node that failed to keep its time over a restart. It now asserts that every running member has rebooted. |
+| Stories that restart every machine and stand by with the time | As strict. They fail if a machine has not rebooted, or a node has the time before the order. |
+| Stories of the old rule, and the clock's model | As strict in their outcomes, and they assert each wait. Those that were dropped promised service with no operator, which the rule withdraws. |
+| `a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_ahead` | **It had been turned round to expect the loss.** It is back, with its twin for slow clocks, and [the rule was changed](an-operators-word.md#what-we-tried-to-refute-and-what-fell). The same tester wrote that change. |
+| `a_process_that_missed_a_jump_back_frees_no_seat_...` | **Tightened.** It gave an order whether or not one was needed, and now asserts the wait first. |
+| `what_is_not_yet_shipped_outlasts_checkpoints_and_a_power_cut` | As strict. It still wants no gap, one window, and the value that was unshipped. |
+| `a_refused_or_malformed_first_call_creates_nothing` | Narrower, as storing a time that was read demands. A new story bounds how long those rows stay. |
+| The floor of versions after a restore, and the dev metro that returns alone | Their cases are now tested on real processes, in `power_cuts.rs`. |
+| `a_clean_stop_never_crosses_a_change_of_voters_that_needs_it` | **Tightened.** Nothing showed that its 31 moments met the change. It now asserts that they fall before it, in it and after it. |
+| `any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down` | **Tightened.** The bug that it found was fixed, but its workload was also cut: of 30 restarts of pairs beside builds that await admission, one was left. Twenty are back, with two such nodes and with three. The ten with all five cannot pass, since no node may then run a method. |
+| Stand-ins' stories, model, invariant and planted bugs | Their mechanism is gone. The random story keeps its faults and its share of seeds. |
+| Tests of wire versions 5 and 6, and of running beside 0.2.0 and 0.3.0 | No cluster can be in that state. Some also made data that can still exist. An app's record with no keys is now made by the real binary. A trial that 0.3.0 admitted, and a restored checkout of a hall of 0.3.0, have lost their tests. |

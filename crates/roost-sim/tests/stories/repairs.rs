@@ -63,6 +63,7 @@ impl Shard {
 // each moment of the change.
 #[test]
 fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
+    let mut stages = Vec::new();
     for delay in (0..=900).step_by(30) {
         let mut shard = Shard::new(&[4, 1], 2);
         let [_, _, first, _, far] = shard.members;
@@ -71,10 +72,14 @@ fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
         shard.sim.stop_cleanly(&[first]);
         assert!(shard.write_until(secs(15), |status| status.members.len() == 6));
         shard.write_for(ms(delay));
+        let status = status_at(&shard.sim, shard.members[0], shard.id).unwrap();
+        stages.push((status.voters.len(), status.voters.concat().contains(&first)));
         shard.sim.stop_cleanly(&[far]);
         [first, far].into_iter().for_each(|id| shard.sim.start(id));
         assert!(shard.takes_a_write_within(secs(10)), "after {delay} ms");
     }
+    stages.dedup();
+    assert_eq!(stages, [(1, true), (2, true), (1, false)], "the stops must span the change");
 }
 
 // A member is dead, and the nearest spare runs for 5 s in every 8, which is less than a copy takes.

@@ -5,7 +5,9 @@ mod deployed_app;
 
 use std::collections::BTreeSet;
 
+use roost_client::Method;
 use roost_config::CONFIG_FILE;
+use roost_node::control::NodeReport;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -242,10 +244,17 @@ async fn any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down(
 
     // London has the ledger, so these cannot have their build admitted, and must take no shard back.
     cluster.kill(&london).await;
-    cluster.kill(&NYC[..2]).await;
-    cluster.binary = ROOST.into();
-    cluster.start(&NYC[..2]);
+    restart_nodes(&mut cluster, &[0, 1], 2).await;
     writers.make_progress(500).await;
+    for upgraded in [2, 3] {
+        for pair in pairs() {
+            restart_nodes(&mut cluster, &pair, upgraded).await;
+            writers.make_progress(3).await;
+            until_caught_up(&cluster, &NYC[..upgraded]).await;
+            cluster.until_healthy(&NYC[upgraded..]).await;
+        }
+    }
+    restart_nodes(&mut cluster, &[2], 2).await;
 
     for (upgraded, next) in [(2, &NYC[2..2]), (3, &NYC[2..3]), (5, &NYC[3..])] {
         cluster.binary = last_release();
@@ -253,17 +262,39 @@ async fn any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down(
         cluster.until_healthy(&cluster.names()).await;
         roll_out(&mut cluster, &writers, next, ROOST).await;
         cluster.kill(&london).await;
-        for pair in (0..NYC.len()).flat_map(|second| (0..second).map(move |it| [it, second])) {
-            cluster.kill(&pair.map(|it| NYC[it])).await;
-            for node in pair {
-                cluster.binary = if node < upgraded { ROOST.into() } else { last_release() };
-                cluster.start(&[NYC[node]]);
-            }
+        for pair in pairs() {
+            restart_nodes(&mut cluster, &pair, upgraded).await;
             writers.make_progress(3).await;
             cluster.until_healthy(&NYC).await;
         }
     }
     writers.verify(&cluster.client(NYC[0])).await;
+}
+
+fn pairs() -> impl Iterator<Item = [usize; 2]> {
+    (0..NYC.len()).flat_map(|second| (0..second).map(move |first| [first, second]))
+}
+
+/// Kills these nodes of New York, whose first so many are `upgraded`, and starts them again.
+async fn restart_nodes(cluster: &mut Cluster, nodes: &[usize], upgraded: usize) {
+    cluster.kill(&Vec::from_iter(nodes.iter().map(|&it| NYC[it]))).await;
+    for &node in nodes {
+        cluster.binary = if node < upgraded { ROOST.into() } else { last_release() };
+        cluster.start(&[NYC[node]]);
+    }
+}
+
+/// For nodes whose `/healthz` fails until their build is admitted.
+async fn until_caught_up(cluster: &Cluster, names: &[&str]) {
+    for name in names {
+        let client = cluster.strict_client(name);
+        until(&format!("{name} has caught up"), async || {
+            let report = client.request::<NodeReport>(Method::GET, "/v1/admin/node", &()).await;
+            let shards = report.ok()?.status.shards;
+            (!shards.is_empty() && shards.iter().all(|it| !it.catching_up)).then_some(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
