@@ -23,7 +23,9 @@ A store that pages only in the first version of the API now gives errors from it
 
 ## Erasures
 
-A missing log file shows as a hole, but a missing erasure showed as nothing. So each name is also in one sealed index, and a reader takes both. To require the index would have shut out every store of an earlier release. Leaders write it for those within a day.
+A missing log file shows as a hole, but a missing erasure showed as nothing. So each name is also in one sealed index, and a reader takes both. To require the index would have shut out every store of an earlier release. Leaders write it for those.
+
+A model tester removed each file in turn, and found two ways past the index. Of eight erasures at once it lacked one, since each writer stored what it had listed before. Now each lists again after its write, until nothing is new. It also lacked the erasures of 0.4.0's command for up to a day. Now each node writes it at its first review, and again after `finish-upgrade`.
 
 ## Expiry
 

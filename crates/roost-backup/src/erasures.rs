@@ -55,17 +55,25 @@ impl Archive {
     }
 
     /// They must be of a store under the same key, which the ids' pseudonyms come from. Each store's index
-    /// is written anew. If two writers race, it lacks one's erasure until the next.
+    /// is written anew.
     pub async fn add_erasures(&self, ErasureFiles(names): ErasureFiles) -> Result<()> {
         for one in self.each() {
-            let ErasureFiles(mut all) = one.list_erasures().await?;
+            let ErasureFiles(all) = one.list_erasures().await?;
             let new = Vec::from_iter(names.iter().filter(|it| all.binary_search(it).is_err()));
-            let writes = stream::iter(new.clone()).map(|name| one.write(name.clone(), &()));
+            let writes = stream::iter(new).map(|name| one.write(name.clone(), &()));
             writes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-            all.extend(new.into_iter().cloned());
-            if !all.is_empty() {
-                one.write(ERASURES.into(), &all).await?;
-            }
+            one.write_index(BTreeSet::from_iter(all.into_iter().chain(names.clone()))).await?;
+        }
+        Ok(())
+    }
+
+    /// Writers may race. Each looks again after it has written, so the last of them leaves no name out.
+    async fn write_index(&self, mut names: BTreeSet<String>) -> Result<()> {
+        let mut written = 0;
+        while written < names.len() {
+            self.write(ERASURES.into(), &Vec::from_iter(&names)).await?;
+            written = names.len();
+            names.extend(self.list_erasures().await?.0);
         }
         Ok(())
     }
@@ -108,5 +116,26 @@ impl Reader {
     pub fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {
         self.erased.first_key_value()?;
         self.erased.get(&self.archive.pseudonym(object)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+    use crate::key::Key;
+    use crate::store::{Access, Address, Store};
+
+    #[tokio::test]
+    async fn the_index_has_every_one_of_many_erasures_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&Address::Folder(folder.path().into()), &Access::default());
+        let archive =
+            Archive::claim(store.unwrap(), Key::generate().unwrap(), "ours").await.unwrap();
+        let erase = |id| archive.add_erasures(ErasureFiles(vec![format!("{ERASED}/{id}-1-1-1")]));
+        try_join_all((0..32).map(erase)).await.unwrap();
+        std::fs::remove_dir_all(folder.path().join(ERASED)).unwrap();
+        assert_eq!(archive.erasures().await.unwrap().len(), 32);
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_backup::{
-    Archive, FILE_BYTES, Moment, Patrol, Reader, Scrubber, Shipment, Shipper, Stamp, Upkeep,
+    Archive, ErasureFiles, FILE_BYTES, Moment, Patrol, Reader, Scrubber, Shipment, Shipper, Stamp,
+    Upkeep,
 };
 use roost_config::{BackupPlan, ConfigChange};
 use roost_core::ids::{LogIndex, ShardId};
@@ -66,6 +67,8 @@ pub struct Destination<'a> {
     /// For those that end a gap.
     one_urgent_base: Semaphore,
     cut_noted_at: Cell<Option<Instant>>,
+    /// Whether the upgrade was finished when this node last indexed the store's erasures.
+    indexed_when_upgraded: Cell<Option<bool>>,
 }
 
 impl<'a> Destination<'a> {
@@ -84,6 +87,7 @@ impl<'a> Destination<'a> {
             one_routine_base: Semaphore::new(1),
             one_urgent_base: Semaphore::new(1),
             cut_noted_at: Cell::default(),
+            indexed_when_upgraded: Cell::default(),
         }
     }
 
@@ -372,7 +376,16 @@ impl LedShard<'_> {
                 self.to.in_whole_backup(async |all| all.note_last_cut(self.to.run, lately).await);
             pruning = pruning.and(note.await);
         }
-        let renewal = archive.renew_if_due(clock::wall().into(), plan.keep, || config.charter());
+        let renewal = async {
+            archive.renew_if_due(clock::wall().into(), plan.keep, || config.charter()).await?;
+            // The command of 0.4.0 writes no index, and can run until the upgrade is finished.
+            let is_upgraded = Some(config.map.wire_8_in_force());
+            if self.to.indexed_when_upgraded.get() != is_upgraded {
+                archive.add_erasures(ErasureFiles(Vec::new())).await?;
+                self.to.indexed_when_upgraded.set(is_upgraded);
+            }
+            anyhow::Ok(())
+        };
         let renewal = renewal.await.context("cannot renew its long-lived files");
         pruning.context("cannot delete old files").and(renewal)
     }
