@@ -10,12 +10,13 @@ use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::objects::EntryStamp;
 use serde::{Deserialize, Serialize};
 
+use super::dedup::{export_key, version_of_exported_key};
 use super::leader::{LeaderState, Owner};
 use super::messages::MoveReason;
 use super::migration::{PastMove, former_holders};
 use super::object::Object;
 use super::rows::{
-    DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, PAST_MOVES_ROW, RowsExt, TASK, TaskId, decode,
+    DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, Header, PAST_MOVES_ROW, RowsExt, TASK, TaskId, decode,
 };
 use super::tasks::{EffectRecord, Task};
 
@@ -65,6 +66,9 @@ pub struct Inspection {
     /// release 0.2.0 does not say.
     #[serde(default)]
     pub has_work: Option<bool>,
+    /// It is empty, but still keeps answers from before it was deleted.
+    #[serde(default)]
+    pub has_old_answers: bool,
     pub version: Version,
     pub schema: Option<u32>,
     pub shard: ShardId,
@@ -148,6 +152,14 @@ fn has_calls_or_effects(space: &SpaceView) -> bool {
         || !space.under(EFFECT, None, 1).is_empty()
 }
 
+/// An order to place an id is kept under a key too, but raises no version.
+fn has_earlier_answers(space: &SpaceView, header: &Header) -> bool {
+    let rows =
+        header.keys.ids().flat_map(|id| space.page(&id.row(b""), None, MAX_BYTES_COUNTED).rows);
+    rows.map(|row| export_key(&header.keys, row))
+        .any(|(_, record)| version_of_exported_key(&record) < header.version)
+}
+
 fn timer_reports(space: &SpaceView) -> Vec<TimerReport> {
     let tasks = space.under(TASK, None, MAX_LISTED).into_iter();
     tasks.filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task))).collect()
@@ -199,6 +211,7 @@ impl Owner<'_> {
             exists: header.schema.is_some(),
             importing: Some(header.importing),
             has_work: Some(header.awaited > 0 || has_calls_or_effects(&space)),
+            has_old_answers: header.schema.is_none() && has_earlier_answers(&space, header),
             version: header.version,
             schema: header.schema,
             shard: self.txn.shard,

@@ -26,6 +26,8 @@ use crate::status::Outage;
 pub struct Extent {
     pub at: Moment,
     missing: BTreeSet<ShardId>,
+    /// Where the logs end that do not reach the time, or the newest one if the latest was asked for.
+    ends: BTreeMap<ShardId, Moment>,
     lacks_writes_until: Option<Moment>,
     lost_stores: Vec<Address>,
 }
@@ -42,20 +44,35 @@ impl Extent {
         let newest = if when.is_latest() { reader.latest(at).await?.1 } else { at };
         let lacks_writes_until = Some(newest).filter(|it| it.since(at) > USUAL_SPREAD);
         if !may_be_partial {
-            return Ok(Self { at, missing: BTreeSet::new(), lacks_writes_until, lost_stores });
+            let (missing, ends) = Default::default();
+            return Ok(Self { at, missing, ends, lacks_writes_until, lost_stores });
         }
+        let ends = reader.ended_before(lacks_writes_until.unwrap_or(at)).await?;
         if lacks_writes_until.is_some() {
-            let ends = reader.ended_before(newest).await?.into_values();
-            at = ends.filter(|&it| newest.since(it) <= USUAL_SPREAD).fold(newest, Ord::min);
+            let recent = ends.values().copied().filter(|&it| newest.since(it) <= USUAL_SPREAD);
+            at = recent.fold(newest, Ord::min);
         }
         let in_use = reader.newest_charter().await?.shards;
-        let ended = reader.ended_before(at).await?.into_keys().filter(|it| in_use.contains(it));
-        Ok(Self {
-            at,
-            missing: ended.chain(reader.lost()).collect(),
-            lacks_writes_until: None,
-            lost_stores,
-        })
+        let ended = ends.iter().filter(|&(shard, &end)| end < at && in_use.contains(shard));
+        let missing = ended.map(|it| *it.0).chain(reader.lost()).collect();
+        Ok(Self { at, missing, ends, lacks_writes_until: None, lost_stores })
+    }
+
+    /// The missing shards that hold objects, each with one of its site that went on without it. A site's
+    /// shards have the same sites for members, so they stop together, and a loss of files is likelier.
+    fn outlasted(&self, config: &ClusterConfig) -> Vec<(ShardId, ShardId)> {
+        let mut shards = config.shards_in_use();
+        shards.retain(|&it| !config.map.is_wide(it));
+        let outlasts = |other: ShardId, shard: ShardId| {
+            let is_later = |&end: &Moment| {
+                self.ends.get(&shard).is_none_or(|&earlier| end.since(earlier) > USUAL_SPREAD)
+            };
+            config.map.shard_site(other) == config.map.shard_site(shard)
+                && !self.missing.contains(&other)
+                && self.ends.get(&other).is_none_or(is_later)
+        };
+        let with_other = |&shard| Some((shard, *shards.iter().find(|&&it| outlasts(it, shard))?));
+        shards.iter().filter(|it| self.missing.contains(it)).filter_map(with_other).collect()
     }
 }
 
@@ -65,13 +82,13 @@ pub async fn write(
     sink: Sink,
     doubts: &Doubts,
 ) -> Result<()> {
-    let Extent { at, missing, lacks_writes_until, lost_stores } = extent;
+    let Extent { at, ref missing, lacks_writes_until, .. } = extent;
     let progress = Progress::new("Exported", None);
     let cut = Cut::without(reader, missing.clone(), at, filter.clone()).await?;
     let config = config_of(&cut.charter)?;
     check_filter(&config, &filter)?;
     check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
-    doubt_missing_files(reader, &config, &lost_stores, doubts).await?;
+    doubt_missing_files(reader, &config, &extent, doubts).await?;
     doubt_torn_cut(reader, doubts);
     doubts.settle()?;
     // An import tells files apart by their cuts, and two runs may have the same time.
@@ -79,7 +96,7 @@ pub async fn write(
     let mut header = Header::of_cut(&config, name, at.timestamp(), cut.version_floor(), &filter);
     header.lacks_writes_until = lacks_writes_until.map(|it| it.to_string());
     let had_joined = |&shard: &ShardId| config.map.has_shard(shard) && config.is_in_use(shard);
-    let missing = Outage::of(missing.into_iter().filter(had_joined).collect(), &config.map);
+    let missing = Outage::of(missing.iter().copied().filter(had_joined).collect(), &config.map);
     if !missing.is_empty() {
         let moved_there = cut.copied_to_missing().map(Into::into).collect();
         let only_tenant = filter.tenant.clone();
@@ -117,18 +134,24 @@ pub fn mention_erased(objects: u64) {
 async fn doubt_missing_files(
     reader: &Reader,
     config: &ClusterConfig,
-    lost_stores: &[Address],
+    extent: &Extent,
     doubts: &Doubts,
 ) -> Result<()> {
-    let Some(plan) = config.plans_from_last().next().filter(|_| !reader.lost().is_empty()) else {
+    let Some(plan) = config.plans_from_last().next().filter(|_| !extent.missing.is_empty()) else {
         return Ok(());
     };
     let newest = config_of(&reader.newest_charter().await?)?;
     let least_keep = newest.plans_from_last().map(|it| it.keep).fold(plan.keep, Ord::min);
-    for (shard, lack) in reader.unexplained_losses(least_keep).await? {
+    let mut lacks = BTreeMap::from_iter(reader.unexplained_losses(least_keep).await?);
+    for (shard, other) in extent.outlasted(config) {
+        let lack =
+            format!("its files do not reach that time, but those of shard {other} in its site do");
+        lacks.entry(shard).or_insert(lack);
+    }
+    for (shard, lack) in lacks {
         let site = config.map.has_shard(shard).then(|| config.map.shard_site(shard));
         let store = site.map(|site| plan.address_of(plan.sites().other_for_shard(site, &[])));
-        if store.is_some_and(|it| !lost_stores.contains(it)) {
+        if store.is_some_and(|it| !extent.lost_stores.contains(it)) {
             let reason =
                 format!("shard {shard} would be left out though its store is not lost: {lack}");
             doubts.raise(Doubt::MissingFiles, reason);

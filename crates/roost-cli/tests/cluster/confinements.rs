@@ -5,7 +5,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use roost_client::Placement;
+use roost_client::{Method, Placement};
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
@@ -37,6 +38,41 @@ async fn a_server_must_accept_old_bytes_too() {
         (client.object("register", "private"), Placement { confine, ..Placement::default() });
     assert_eq!(object.place(&order).await.unwrap_err().problem().unwrap().code, "old_bytes");
     object.place_accepting_old_bytes(&order).await.unwrap();
+}
+
+#[tokio::test]
+async fn so_must_whoever_confines_a_deleted_id_that_still_has_its_answers() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    let log = client.object("log", "private@nyc1");
+    log.call_once::<u64>("key", "append", &json!({"value": 1})).await.unwrap();
+    log.delete().await.unwrap();
+    let order = ["move", "log", "private@nyc1", "--confine", LONDON, "--accept", "old-bytes"];
+    assert!(cluster.roost(&order[..5]).await.error().contains("--accept old-bytes"));
+    cluster.roost(&order).await.ok();
+
+    // Earlier orders leave answers too, but no data.
+    cluster.roost(&["move", "log", "unused", "nyc1", "--pin"]).await.ok();
+    cluster.roost(&["move", "log", "unused", "--confine", "lon1,nyc1"]).await.error();
+    cluster.roost(&["move", "log", "unused", "lon1", "--confine", LONDON]).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_order_to_confine_a_deleted_id_fails_or_no_disk_outside_has_its_bytes() {
+    const CARD: &str = "4929-1735-8062-card";
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    let (path, args) = ("/v1/objects/register/private@nyc1/put", json!({"value": CARD}));
+    client.request::<Value>(Method::POST, path, &args).await.unwrap();
+    client.object("register", "private@nyc1").delete().await.unwrap();
+    let order = cluster.roost(&["move", "register", "private@nyc1", "--confine", LONDON]).await;
+    let is_outside = NYC.iter().any(|it| is_under(CARD, &cluster.data_dir(it)));
+    assert!(!(order.has_succeeded() && is_outside), "KNOWN BUG: it looks like an unused id");
+}
+
+fn is_under(secret: &str, folder: &Path) -> bool {
+    Command::new("grep").args(["-rqaF", secret]).arg(folder).status().unwrap().success()
 }
 
 #[tokio::test]
@@ -154,7 +190,7 @@ async fn leaks(seed: u64, options: &[&str]) -> Vec<String> {
             if let Some(error) = cluster.roost(&order).await.failure() {
                 assert!(writes_first && error.contains("--accept old-bytes"), "{error}");
                 let found = cluster.roost(&["inspect", "register", &id, "--json"]).await.json();
-                assert_eq!(found["confined_to"], serde_json::json!([]));
+                assert_eq!(found["confined_to"], json!([]));
                 return None;
             }
             put(&gateways[1], &id, &secret).await;
@@ -163,9 +199,6 @@ async fn leaks(seed: u64, options: &[&str]) -> Vec<String> {
         }
     };
     let mut confined = Vec::from_iter(join_all((0..16).map(story)).await.into_iter().flatten());
-    let is_under = |secret: &String, folder: &Path| {
-        Command::new("grep").args(["-rqaF", secret]).arg(folder).status().unwrap().success()
-    };
     assert!(confined.len() > 3 && confined.iter().all(|it| is_under(it, cluster.dir())));
     confined.retain(|secret| NYC.iter().any(|it| is_under(secret, &cluster.data_dir(it))));
     confined

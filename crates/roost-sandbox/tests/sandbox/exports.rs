@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use roost_client::Method;
+use futures_util::future::join_all;
+use roost_client::{Client, Method, Node};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::deployment::{Cluster, roost, signal};
+use crate::deployment::{Cluster, outcome, roost, signal, until};
 
 /// `members` go into its method's argument, and `more` into the class.
 fn account(members: &str, more: &str) -> String {
@@ -63,8 +66,67 @@ async fn an_export_has_no_data_of_a_later_release_than_its_own() {
     cluster.stop().await;
 }
 
+async fn keeps_a_cut(cluster: &Cluster) -> bool {
+    let ask = async |node: &Node| {
+        let client = Client::builder([&node.url]).without_retries().build().unwrap();
+        let report =
+            client.request::<Value>(Method::POST, "/v1/admin/backup/order", &(0, "Report"));
+        report.await.is_ok_and(|it| it["status"]["kept"][0].is_number())
+    };
+    join_all(cluster.nodes.iter().map(ask)).await.contains(&true)
+}
+
+/// Exports through a proxy, which does `work` between the first cut and the next look at the releases.
+async fn export_around(cluster: &Cluster, work: impl AsyncFnOnce()) -> Result<String, String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (node, mut work) = (cluster.nodes[0].url.trim_start_matches("http://"), Some(work));
+    let mut command = roost();
+    command.args(["export", "-", "--url", &format!("http://{}", listener.local_addr().unwrap())]);
+    let mut export = tokio::spawn(async move { outcome(&mut command).await });
+    loop {
+        let mut near = tokio::select! {
+            ended = &mut export => return ended.unwrap(),
+            accepted = listener.accept() => accepted.unwrap().0,
+        };
+        if keeps_a_cut(cluster).await
+            && let Some(work) = work.take()
+        {
+            work().await;
+        }
+        let mut far = TcpStream::connect(node).await.unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+    }
+}
+
 #[tokio::test]
 async fn nor_has_it_a_release_from_after_its_data() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    let (mut fields, mut round) = (String::new(), 0);
+    until("a deploy is quicker than the export's patience", async || {
+        round += 1;
+        fields += &format!("field{round} = list(t.int());");
+        let payer = format!("payer-{round}@{}", cluster.nodes[0].site);
+        let pay_and_deploy = async || {
+            pay(&cluster, &payer, json!({"cents": 1})).await;
+            cluster.deploy(&account("", &fields), &[]).await.unwrap();
+        };
+        let export = export_around(&cluster, pay_and_deploy).await;
+        match &export {
+            Ok(text) => {
+                assert!(text.contains(&format!("\"field{round}\"")), "it lacks the release");
+                assert!(text.contains(&payer), "it lacks a write from before its release");
+            }
+            Err(error) => assert!(error.contains("no node of the cluster answers"), "{error}"),
+        }
+        export.is_ok()
+    })
+    .await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_export_amid_deploys_has_the_writes_before_its_release_or_names_its_doubt() {
     let cluster = Cluster::start(&[]).await;
     cluster.deploy(&account("", ""), &[]).await.unwrap();
     // A silent node makes each try last for seconds, so that deploys fall around the cut.
@@ -77,7 +139,7 @@ async fn nor_has_it_a_release_from_after_its_data() {
         _ = cluster.deploy(&account("", &fields), &[]).await;
     };
     let deploy_for_ever = async || {
-        futures_util::future::join_all((0..60).map(deploy)).await;
+        join_all((0..60).map(deploy)).await;
         std::future::pending::<()>().await;
     };
     let deploys_in =

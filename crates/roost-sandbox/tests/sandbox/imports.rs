@@ -92,7 +92,9 @@ async fn a_partial_restore_brings_a_release_that_the_store_has_and_otherwise_fai
         for log in logs_of_all_but_the_first_shard(&store).difference(&kept) {
             fs::remove_file(log).unwrap();
         }
-        old.run(&["export", file, "--from", &store, "--at", end, "--partial"]).await.unwrap();
+        let export = ["export", file, "--from", &store, "--at", end, "--partial"];
+        assert!(old.run(&export).await.unwrap_err().contains("--accept missing-files"));
+        old.run(&[&export[..], &["--accept", "missing-files"]].concat()).await.unwrap();
     }
     old.stop().await;
 

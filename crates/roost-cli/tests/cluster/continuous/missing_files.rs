@@ -182,6 +182,48 @@ async fn without_any_one_file_or_store_an_export_fails_or_is_whole() {
         .await;
 }
 
+#[tokio::test]
+async fn a_shard_whose_files_end_while_its_site_goes_on_is_not_taken_for_stopped() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let store = disk.path().to_str().unwrap();
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let client = cluster.client("nyc1-0");
+    put(&client, "early", 1).await;
+    let found = cluster.roost(&["inspect", "register", "early", "--json"]).await.json();
+    let folder = disk.path().join(format!("shards/{}", found["shard"]));
+    let early_logs = files_of_kind(&folder, "log");
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    cluster.kill(&NYC).await;
+    let line =
+        ["export", "-", "--from", store, "--at", &then, "--partial", "--accept", "missing-files"];
+    assert!(cluster.roost(&line[..7]).await.ok().contains("early"));
+
+    for log in files_of_kind(&folder, "log").iter().filter(|it| !early_logs.contains(it)) {
+        fs::remove_file(log).unwrap();
+    }
+    assert!(cluster.roost(&line[..7]).await.error().contains("--accept missing-files"));
+    fs::remove_dir_all(folder).unwrap();
+    assert!(cluster.roost(&line[..7]).await.error().contains("--accept missing-files"));
+    let lacks = Contents::of(cluster.roost(&line).await).unwrap().lacks;
+    assert_eq!(lacks["shards"], serde_json::json!([found["shard"]]));
+}
+
+#[tokio::test]
+async fn a_node_that_starts_indexes_the_erasures_of_an_earlier_release() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let (store, index) = (disk.path().to_str().unwrap(), disk.path().join("erasures"));
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let then = write_and_erase(&cluster).await;
+    cluster.kill(&["nyc2-0"]).await;
+    fs::remove_file(&index).unwrap();
+    cluster.start(&["nyc2-0"]);
+    until("the index is written", async || index.exists().then_some(())).await;
+    fs::remove_dir_all(disk.path().join("erased")).unwrap();
+    let export = cluster.roost(&["export", "-", "--from", store, "--at", &then]).await;
+    assert!(Contents::of(export).is_some());
+}
+
 /// As a bucket's rule does. Returns the files that it took.
 fn expire(store: &Path, age: Duration) -> Vec<PathBuf> {
     let is_old = |file: &PathBuf| {

@@ -60,7 +60,7 @@ pub async fn carry_out(
             |name: &String| node.map().site_named(name).is_some_and(|it| sites.contains(&it));
         must_stay_empty = before.confined_to.is_empty() || !before.confined_to.iter().all(is_named);
         if must_stay_empty && has_contents(&before) {
-            return Err(old_bytes("the object has data"));
+            return Err(old_bytes("the object has data, or had until lately"));
         }
     }
     let look = || async { inspect().await.map(OrderState::from) };
@@ -146,7 +146,7 @@ fn confinement_that_shuts_out_a_site<'a>(
 }
 
 fn has_contents(object: &Inspection) -> bool {
-    object.exists || object.has_work == Some(true)
+    object.exists || object.has_work == Some(true) || object.has_old_answers
 }
 
 fn old_bytes(why: &str) -> Problem {
