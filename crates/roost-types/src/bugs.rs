@@ -120,6 +120,8 @@ pub enum Bug {
     ErasedWhileOwed,
     /// An object keeps no record of its asks.
     ForgottenAsks,
+    /// An answer leaves the record of its ask behind.
+    KeptAsks,
     /// A deadline passes the timers that a late turn has set.
     ForgottenSteps,
     /// An object serves calls and new messages while its deadline waits.

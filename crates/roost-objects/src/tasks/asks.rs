@@ -61,7 +61,9 @@ impl Tasks<'_, '_> {
 
     /// The reply's callback is in the task queue from now on.
     pub(super) fn on_answered(&mut self, object: &Object, by: &ObjectKey, reply: Lineage) {
-        self.txn.remove(&object.space, asked_row(by, reply));
+        if !Bug::KeptAsks.is_planted() {
+            self.txn.remove(&object.space, asked_row(by, reply));
+        }
     }
 
     /// Their replies are still delivered, if they come.

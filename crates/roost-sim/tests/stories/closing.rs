@@ -263,6 +263,21 @@ fn known_bug_so_it_does_once_that_ask_is_handled_and_a_callback_has_yet_to_answe
     assert!(inspect(&mut sim, &errand()).exists, "KNOWN BUG: only its receiver knows of the ask");
 }
 
+// An upgraded owner asks, and one of release 0.4.0 takes the answer, and so leaves the record.
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_deadline_waits_for_no_ask_whose_answer_release_0_4_has_taken() {
+    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+    roost_core::bugs::Bug::KeptAsks.plant();
+    start(&mut sim, [ask(false)], Some(5000));
+    sim.run_for(secs(2));
+    assert_eq!(findings(&mut sim)[0], json!([[errand().id(), "Finished"]]));
+    sim.put_new_wire_version_in_force();
+    sim.run_for(secs(120));
+    assert!(!inspect(&mut sim, &errand()).exists, "KNOWN BUG: it stays closing for an hour");
+}
+
 // Release 0.4.0 may have taken the answer, and left the record of the ask.
 #[test]
 fn an_ask_from_before_finish_upgrade_keeps_no_object_closing_for_good() {
