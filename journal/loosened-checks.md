@@ -51,3 +51,20 @@ A model tester who had written none of them read those changes, and the ones tha
 | `any_two_nodes_may_restart_in_mid_upgrade_while_the_other_metro_is_down` | **Tightened.** The bug that it found was fixed, but its workload was also cut: of 30 restarts of pairs beside builds that await admission, one was left. Twenty are back, with two such nodes and with three. The ten with all five cannot pass, since no node may then run a method. |
 | Stand-ins' stories, model, invariant and planted bugs | Their mechanism is gone. The random story keeps its faults and its share of seeds. |
 | Tests of wire versions 5 and 6, and of running beside 0.2.0 and 0.3.0 | No cluster can be in that state. Some also made data that can still exist. An app's record with no keys is now made by the real binary. A trial that 0.3.0 admitted, and a restored checkout of a hall of 0.3.0, have lost their tests. |
+
+## Tests that changed with deadlines, and the last changes
+
+Another model, which had written none of them, read the tests that changed when [deadlines began to wait for work](closing.md), and the tester's own changes above.
+
+| Check | Verdict |
+|---|---|
+| The four flood stories | Their text and their limits are those of 75bce239. |
+| Mail for a lost metro, and `a_backlog_sheds_requests_...` | As strict. A mailing rests sooner. The others ring its timer by calls, reach the same limits, and assert the same. |
+| Expiry beside failed work | They expect 503 and a prompt erasure, as the rule demands. The SDK's tests now see only that the object exists, but a story still reads its data once the timer has run. |
+| Refused sends and callbacks | Tests of dropping became tests of keeping, as the rule demands. One known bug became the assumption that the guarantees state. |
+| `failed_timers.rs` | **Tightened.** All three stories had been made to keep their object in use, which only the move needs. The import and the put-back again begin with an object that is past its expiry. |
+| The unit test of `is_crowded_by` | Gone with that function. Nothing takes its place for a receiver that has just been found. |
+| A metro that reboots beside one that is ahead | Both stories are as at 75bce239. |
+| The excuse for that wait in random stories | Wider than the rule. It asks that some keeper be far ahead, where nodes go by the earliest, and it passes clocks that are behind the logs, which nodes ignore. Only fixed stories would catch a needless wait there. |
+| The clean stops, the order after a power cut, and the restarts in mid-upgrade | Tighter, as said above. The ten restarts beside five builds that await admission are still left out. |
+| Two stubs in the console's tests | As strict. They now have the form of a node's answer, and no assertion changed. |

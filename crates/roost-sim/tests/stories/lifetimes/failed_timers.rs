@@ -15,14 +15,16 @@ fn draft() -> ObjectKey {
     object_key("draft", "ann@nyc1")
 }
 
-/// The timer's next try is further off than the draft's span.
-fn cluster_with_failed_timer() -> Sim {
+/// The timer's next try is further off than the draft's span. Unless it `is_in_use`, the draft is closing.
+fn cluster_with_failed_timer(is_in_use: bool) -> Sim {
     let mut sim = cluster_of(App::new().with_class::<Draft>());
     let home = sim.node("nyc1");
     write(&mut sim, home, &draft(), "save", json!({"text": ""}));
     for _ in 0..3 {
         sim.run_for(secs(45));
-        write(&mut sim, home, &draft(), "view", json!({}));
+        if is_in_use {
+            write(&mut sim, home, &draft(), "view", json!({}));
+        }
     }
     sim
 }
@@ -41,7 +43,7 @@ fn assert_kept(mut sim: Sim) {
 
 #[test]
 fn a_failed_timer_keeps_an_object_that_is_imported_without_its_other_work() {
-    let mut sim = cluster_with_failed_timer();
+    let mut sim = cluster_with_failed_timer(false);
     let (mut backup, mut filter) = (sim.export(), WorkFilter::new(true));
     let [page] = &mut backup.objects.get_mut(&draft()).unwrap()[..] else { panic!() };
     page.rows.retain(|(row, value)| filter.keeps(row, value));
@@ -51,8 +53,8 @@ fn a_failed_timer_keeps_an_object_that_is_imported_without_its_other_work() {
 
 #[test]
 fn a_failed_timer_keeps_an_object_that_was_moving_to_a_lost_metro() {
-    let mut sim = cluster_with_failed_timer();
-    // Only demand moves an object in one piece.
+    let mut sim = cluster_with_failed_timer(true);
+    // Only demand moves an object in one piece, and a closing one draws none.
     let has_left = (0..6000).any(|_| {
         sim.begin_request(sim.node("lon2"), write_request(&draft(), "text", json!({})));
         sim.run_for(ms(10));
@@ -68,7 +70,7 @@ fn a_failed_timer_keeps_an_object_that_was_moving_to_a_lost_metro() {
 
 #[test]
 fn a_failed_timer_keeps_an_object_that_is_put_back() {
-    let mut sim = cluster_with_failed_timer();
+    let mut sim = cluster_with_failed_timer(false);
     let backup = sim.export();
     sim.put_back(&backup, &draft(), Some(TimerChoice::Then)).unwrap();
     assert_kept(sim);
