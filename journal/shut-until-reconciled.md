@@ -35,7 +35,7 @@ The others were rejected by argument. The stage is in the cluster's map, so the 
 
 **A node that has missed the import.** The first draft wanted every node to hear of it, but imports are tested beside dead nodes. Now all but two must, so any majority has one that knows, and that tells its peers before it sends them anything else. News takes a sync to save, so a node that has heard it runs no effect and serves no client until then.
 
-That was not enough. A tester (a model) started such a node while clients were calling it, and it deleted a restored object and listed the restored ids. It had admitted both requests before any news came. Owners refused calls from such a gateway, but not deletes. They now refuse those too, so an admin's delete during an import goes in Roost's own name. A listing checks again once it has its ids. Such a node would also have told `resume` that there was no `after_restore`, so it now reads the ledger first.
+That was not enough. A tester (a model) started such a node while clients were calling it, and it deleted a restored object and listed the restored ids. It had admitted both requests before any news came. Owners refused calls from such a gateway, but not deletes. They now refuse those too, so an admin's delete during an import is an operation of its own. At first it went in Roost's own name, but a key belongs to its caller, and a model reviewer showed that a repeat after `resume` then deleted the imported object. A listing checks again once it has its ids. Such a node would also have told `resume` that there was no `after_restore`, so it now reads the ledger first.
 
 **Held effects** wait in their objects, not in the node's queue, where they would hold up other tenants. Each is looked at every 5 s, and at most 1,000 a second on a node.
 

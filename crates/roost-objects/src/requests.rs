@@ -153,10 +153,12 @@ impl Owner<'_> {
                 let applied = (result.is_ok() && order.writes()).then(Applied::default);
                 self.conclude(object, &serving, result, applied);
             }
-            Operation::Delete if object.has_due_task_for_newer_build(self.txn.cx.now.wall) => {
+            order
+                if order.deletes() && object.has_due_task_for_newer_build(self.txn.cx.now.wall) =>
+            {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
             }
-            Operation::Delete => {
+            Operation::Delete | Operation::DeleteForImport => {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes, ending: Ending::Result };
                 let time = object.time(self.txn.cx.now.wall);
@@ -457,6 +459,6 @@ impl Owner<'_> {
 /// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
 /// nor does an operator's, and snapshot reads have their own way to be near.
 fn is_use(operation: &Operation, answer: &Answer) -> bool {
-    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
+    (matches!(operation, Operation::Read(_) | Operation::Write(_)) || operation.deletes())
         && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
 }

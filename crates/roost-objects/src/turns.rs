@@ -148,7 +148,9 @@ impl Owner<'_> {
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
         let is_order = match object.next_operation() {
-            Some(Operation::Delete) => self.tasks().is_only_spinning(object, wall),
+            Some(Operation::Delete | Operation::DeleteForImport) => {
+                self.tasks().is_only_spinning(object, wall)
+            }
             operation => operation.is_some_and(|it| it.call().is_none()),
         };
         if !is_order && object.expired_before_first_task(wall) {

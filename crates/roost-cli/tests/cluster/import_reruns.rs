@@ -3,7 +3,8 @@
 use serde_json::{Value, json};
 
 use crate::backup::sealed;
-use crate::harness::{Cluster, call, get, put, read};
+use crate::harness::{Cluster, call, get, put, read, shell};
+use crate::unfinished_imports::begin_import;
 
 #[tokio::test]
 async fn work_waits_for_an_id_that_was_filled_between_two_runs() {
@@ -37,4 +38,25 @@ async fn work_waits_for_an_id_that_was_filled_between_two_runs() {
     new.resume().await;
     assert_eq!(get(&client, "r").await, "exported");
     assert_eq!(read::<Value>(&client, "seatmap", "hall", "counts").await["held"], 1);
+}
+
+#[tokio::test]
+async fn a_repeat_of_the_delete_that_cleared_the_way_spares_the_imported_object() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let [other, file] = ["other", "file"].map(|it| new.dir().join(it).display().to_string());
+    for (value, path) in [("in use", &other), ("exported", &file)] {
+        put(&old.client("lon1-0"), "r", value).await;
+        old.roost(&["export", path]).await.ok();
+    }
+    let client = new.client("lon1-0");
+    begin_import(&client, &file).await;
+    new.roost(&["import", &other, "--only", "register/r"]).await.ok();
+
+    let url = &new.node("lon1-0").url;
+    let delete = format!("curl -fsS -X DELETE -H 'Idempotency-Key: k' {url}/v1/objects/register/r");
+    let answer = shell(new.dir(), &delete).await.ok();
+    new.roost(&["import", &file]).await.ok();
+    new.resume().await;
+    let repeat = shell(new.dir(), &delete).await.ok();
+    assert_eq!((get(&client, "r").await, repeat), (json!("exported"), answer));
 }

@@ -108,14 +108,22 @@ pub enum Operation {
     /// Runs nothing. Answered as the write of this call under the request's key was, or with
     /// `NoSuchMethod`, which no key keeps, if there was none. From wire version 7 on.
     Recall(Call),
+    /// An admin's delete of what keeps an import from ending, which a shut tenant's owners take. Its
+    /// key's record is that of a plain one. From wire version 8 on.
+    DeleteForImport,
 }
 
 impl Operation {
     /// Whether running it twice could differ from running it once.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(..))
+        matches!(self, Self::Write(_) | Self::Place(_) | Self::Import(..))
+            || self.deletes()
             || matches!(self, Self::Failed(order) if order.writes())
             || matches!(self, Self::Replace(step) if !matches!(**step, ReplacementStep::Check(_)))
+    }
+
+    pub fn deletes(&self) -> bool {
+        matches!(self, Self::Delete | Self::DeleteForImport)
     }
 
     /// The rows that it brings from a backup, if it is a page of one.

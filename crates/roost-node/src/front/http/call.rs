@@ -220,7 +220,7 @@ pub(super) fn send_as_it_is(
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),
-        Operation::Write(_) | Operation::Delete => Some(Kind::Write),
+        Operation::Write(_) | Operation::Delete | Operation::DeleteForImport => Some(Kind::Write),
         _ => None,
     };
     refuse_if_blocked(node, &request)?;

@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use percent_encoding::percent_decode_str;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Operation, Placement, Request};
-use roost_sdk::runtime::{Call, Caller};
+use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
@@ -45,7 +45,11 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let Some(method) = method else {
         exchange.require(Method::DELETE)?;
         access::require_server(&grant.identity)?;
-        return send(exchange, &grant, object, Operation::Delete)?.await;
+        let delete = match clears_way_for_import(exchange, &grant) {
+            true => Operation::DeleteForImport,
+            false => Operation::Delete,
+        };
+        return send(exchange, &grant, object, delete)?.await;
     };
     let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
         && events::are_wanted(&exchange.head.headers);
@@ -213,10 +217,7 @@ fn request_of(
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
         text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
-    // A shut tenant's owners take a delete only in Roost's own name.
-    let is_own = clears_way_for_import(exchange, grant);
-    let caller = if is_own { Caller::Itself } else { grant.identity.caller.clone() };
-    let wrote = operation.writes();
+    let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
     if wrote {
         exchange.account().admit_write()?;
     }
