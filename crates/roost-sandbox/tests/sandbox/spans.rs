@@ -185,7 +185,16 @@ async fn a_file_from_0_3_0_is_refused_until_its_unknown_spans_are_accepted() {
     restored.deploy(&basket(24 * 60), &[]).await.unwrap();
     restored.run(&["import", &file, "--accept", "unknown-expiry"]).await.unwrap();
     restored.resume().await;
+    // An object of another class, which has only an hour, shows when expiry has run.
+    let control = "class Brief extends Basket { life = expireAfter(3_600_000); }
+        export default app({ classes: { brief: Brief,";
+    let with_control = basket(24 * 60).replace("export default app({ classes: {", control);
+    restored.deploy(&with_control, &[]).await.unwrap();
+    let brief = restored.client.object("brief", "late");
+    brief.call::<Value>("fill", &()).await.unwrap();
     restored.skip_two_hours().await;
+    until("it has had its hour", async || !brief.read::<bool>("get", &()).await.unwrap().result)
+        .await;
     assert!(is_full(&restored, "early").await);
     restored.stop().await;
 }

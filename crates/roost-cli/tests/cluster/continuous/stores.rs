@@ -399,7 +399,8 @@ async fn a_partial_export_fails_without_both_the_ledger_and_the_store() {
     }
     fs::rename(&store, &away).unwrap();
     // The ledger follows its callers, so it may be in either metro.
-    for lost in ["nyc", "lon"].iter().cycle().take(6) {
+    let mut has_failed = false;
+    for lost in ["nyc", "lon"].into_iter().cycle().take(6) {
         let nodes = [1, 2, 3, 4, 5].map(|it| format!("{lost}{it}-0"));
         cluster.kill(&nodes).await;
         let line = ["export", "-", "--partial", "--accept", "unread-erasures"];
@@ -409,7 +410,12 @@ async fn a_partial_export_fails_without_both_the_ledger_and_the_store() {
             assert!(error.contains("--accept unread-erasures"), "{error}");
             assert!(cluster.roost(&line).await.ok().contains("erased-id"));
             fs::rename(&away, &store).unwrap();
-            return assert!(!cluster.roost(&line[..3]).await.ok().contains("erased-id"));
+            assert!(!cluster.roost(&line[..3]).await.ok().contains("erased-id"));
+            fs::rename(&store, &away).unwrap();
+            has_failed = true;
+        }
+        if has_failed && lost == "lon" {
+            return;
         }
         cluster.start(&nodes);
         cluster.until_healthy(&nodes).await;

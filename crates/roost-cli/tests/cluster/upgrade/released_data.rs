@@ -167,7 +167,9 @@ async fn import_export(release: &str) {
     cluster.command_environment = std::mem::take(&mut cluster.environment);
     cluster.command_environment.push(("CLOCK_SHIFT_SECONDS", shift.to_string()));
     let file = recorded.path().join("export.jsonl").display().to_string();
-    cluster.roost(&["import", &file, "--accept", "torn-cut,unknown-expiry"]).await.ok();
+    // Only the first release took no cut.
+    let doubts: &[_] = if release == "059df00" { &["--accept", "torn-cut"] } else { &[] };
+    cluster.roost(&[&["import", &file], doubts].concat()).await.ok();
     cluster.resume().await;
     assert_is_whole(&cluster).await;
 }
