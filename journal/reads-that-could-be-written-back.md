@@ -36,11 +36,23 @@ A client whose own types lack the member drops it under any build, and so does o
 
 We had expected to delete the space that ends a partial result. It stays: reads of members in no argument still go on, a handler must not move such a value, and owners of 0.4.0 send it for every member.
 
-## What it still misses
+## Members that no row's type shows
 
 A model tester kept the member in a new cell, and then in a row of any JSON. The old build met no row with a member that its type lacks, so it answered, and the write-back cleared the member.
-The rule looks at rows, but what a client holds is a result, and the record has no results. To stop every read of an object that has a field which the build lacks would make most rollbacks an outage.
-A fix needs each read's result in the record, so that only a method whose result has lost the member waits. Both cases have `known_bug_` tests.
+We first thought that a fix needed each read's result in the record. The arguments are enough, if the wait is by object.
+
+| Option | Verdict |
+|---|---|
+| Record results | Exact, but new stored state, which must wait for `finish-upgrade` |
+| Stop reads of any object with data in a lacking field | Most rollbacks would be an outage |
+| The same, only while the build lacks a client's argument or a member of one. Untyped rows go by that name | Chosen. An object with no such data is served. One with it waits in every read, even an unrelated one |
+
+The search for a lacking field is a scan of one row, so a watch depends on that field too. A write whose result has a JSON object waits as well, since a client can write that back.
+Most releases add a method and a field. So a method that the build lacks altogether counts only by its new names, and only for a field of such a name.
+We first compared whole arguments only with the newest build, and a test showed that a mended older build is itself the newest. Any build now counts, within the class, so a deploy that drops an argument and a field waits for `roost retire` too.
+
+**Still missed:** a member sent inside an argument of any JSON, and kept in one of those two ways. Both builds then have the same arguments.
+To count every such class would stop its reads after a forward deploy that merely drops a field, since the record does not say which build came last. It has `known_bug_` tests.
 
 ## Entries beside a variant
 

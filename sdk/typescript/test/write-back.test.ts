@@ -22,13 +22,41 @@ const ARGUMENTS = {
 
 type Argument = (typeof ARGUMENTS)[keyof typeof ARGUMENTS];
 
-const release = (code: string, { type, read }: Argument) =>
+/** The fields of each release, and how it keeps and finds a row. Only in the first does a row's type show a lack. */
+const STORES = {
+  typed: () => ({
+    fields: "rows = r.table(t.int(), row);",
+    keep: "this.rows.set(row, value)",
+    find: "this.rows.get(row)",
+  }),
+  json: () => ({
+    fields: "rows = r.table(t.int(), t.json());",
+    keep: "this.rows.set(row, value)",
+    find: "this.rows.get(row)",
+  }),
+  ownField: (isNewer: boolean) => ({
+    fields: `rows = r.table(t.int(), t.string()); ${isNewer ? "whole = r.table(t.int(), row);" : ""}`,
+    keep: "(this.rows.set(row, JSON.stringify(value)), this.whole?.set(row, value))",
+    find: "JSON.parse(this.rows.get(row))",
+  }),
+};
+
+type Store = (isNewer: boolean) => Record<"fields" | "keep" | "find", string>;
+
+const release = (
+  code: string,
+  { type, read }: Argument,
+  { fields, keep, find }: ReturnType<Store>,
+) =>
   entry(`
     const row = t.object({ it: ${code} });
     class Hall {
-      rows = r.table(t.int(), row);
-      put = r.write({ args: { row: t.int(), given: ${type} } }, ({ row, given }) => this.rows.set(row, ${read}));
-      get = r.read({ args: { row: t.int() }, returns: row }, ({ row }) => this.rows.get(row));
+      ${fields}
+      put = r.write({ args: { row: t.int(), given: ${type} } }, ({ row, given }) => {
+        const value = ${read};
+        ${keep};
+      });
+      get = r.read({ args: { row: t.int() }, returns: row }, ({ row }) => ${find});
     }
     export default r.app({ classes: { hall: Hall } });`);
 
@@ -36,11 +64,14 @@ const unlessItWaits = <T>(call: Promise<T>) =>
   call.catch((failure: Error) => void assert.match(failure.message, /no such/));
 
 /** Returns how many reads the older release served, and how many it refused. */
-async function run(argument: Argument, writesBack: boolean) {
+async function run(argument: Argument, writesBack: boolean, store: Store = STORES.typed) {
   const counts = { served: 0, refused: 0 };
   for (let seed = 0; seed < SEEDS; seed++) {
     const { code, olderCode, value } = new Generator(seed).grown(seed % 4);
-    const [older, newer] = [release(olderCode, argument), release(code, argument)];
+    const [older, newer] = [
+      release(olderCode, argument, store(false)),
+      release(code, argument, store(true)),
+    ];
     await using world: Halls = await World.create(older);
     const hall = world.object("hall", "h");
     const put = (row: number, value: object) => hall.put({ row, given: argument.send(value) });
@@ -82,40 +113,60 @@ test("a read that leaves out a member is caught", async () => {
   await assert.rejects(run(ARGUMENTS.text, true), /a member is lost/);
 });
 
+for (const store of ["json", "ownField"] as const) {
+  test(`no member is lost from the store "${store}", whose rows show no lack`, async () => {
+    assert.ok((await run(ARGUMENTS.typed, true, STORES[store])).refused > 0);
+    await assert.rejects(run(ARGUMENTS.text, true, STORES[store]), /a member is lost/);
+  });
+}
+
 /** Ways to keep a ticket such that the older release meets no row with a member that its type lacks. */
 const UNSEEN_STORES = {
   "a cell of its own": (isNewer: boolean) => `
     cents = r.cell(t.int(), 0);
     ${isNewer ? "scanned = r.cell(t.optional(t.boolean()), undefined);" : ""}
-    put = r.write({ args: { given: ticket } }, ({ given }) => {
+    put = r.write({ args: { given: argument } }, ({ given }) => {
       this.cents.set(given.cents);
       this.scanned?.set(given.scanned);
     });
     get = r.read({ returns: ticket }, () => ({ cents: this.cents.get(), scanned: this.scanned?.get() }));`,
   "a row of any JSON": () => `
     row = r.cell(t.json(), null);
-    put = r.write({ args: { given: ticket } }, ({ given }) => this.row.set(given));
+    put = r.write({ args: { given: argument } }, ({ given }) => this.row.set(given));
     get = r.read({ returns: ticket }, () => this.row.get());`,
 };
 
+const SCANNED = { cents: 900, scanned: true };
+
 type Till = Record<"put" | "get", Method<{ given?: object }, object>>;
 
-for (const [where, store] of Object.entries(UNSEEN_STORES)) {
-  test(`known_bug_: a member in ${where} outlasts a read under an older release and a write-back`, async () => {
-    const releaseOf = (isNewer: boolean) =>
-      entry(`
-        const ticket = t.object({ cents: t.int(), ${isNewer ? "scanned: t.optional(t.boolean())" : ""} });
-        class Till { ${store(isNewer)} }
-        export default r.app({ classes: { till: Till } });`);
-    await using world: World<App<{ till: new () => Till }>> = await World.create(releaseOf(true));
-    const [till, given] = [world.object("till", "t"), { cents: 900, scanned: true }];
-    await till.put({ given });
-    assert.deepEqual(await till.get({}), given);
+/** Returns what is left of a scanned ticket after a read under the older release and a write-back. */
+async function writtenBack(store: (isNewer: boolean) => string, argument: string) {
+  const releaseOf = (isNewer: boolean) =>
+    entry(`
+      const ticket = t.object({ cents: t.int(), ${isNewer ? "scanned: t.optional(t.boolean())" : ""} });
+      const argument = ${argument};
+      class Till { ${store(isNewer)} }
+      export default r.app({ classes: { till: Till } });`);
+  await using world: World<App<{ till: new () => Till }>> = await World.create(releaseOf(true));
+  const till = world.object("till", "t");
+  await till.put({ given: SCANNED });
+  assert.deepEqual(await till.get({}), SCANNED);
 
-    await world.deploy(releaseOf(false));
-    const copy = await unlessItWaits(till.get({}));
-    await world.deploy(releaseOf(true));
-    if (copy !== undefined) await till.put({ given: copy });
-    assert.notDeepEqual(await till.get({}), given, "the known bug is fixed: expect them equal");
+  await world.deploy(releaseOf(false));
+  const copy = await unlessItWaits(till.get({}));
+  await world.deploy(releaseOf(true));
+  if (copy !== undefined) await till.put({ given: copy });
+  return await till.get({});
+}
+
+for (const [where, store] of Object.entries(UNSEEN_STORES)) {
+  test(`a member in ${where} outlasts a read under an older release and a write-back`, async () => {
+    assert.deepEqual(await writtenBack(store, "ticket"), SCANNED);
+  });
+
+  test(`known_bug_: so does one in ${where} that is sent as any JSON`, async () => {
+    const left = await writtenBack(store, "t.json()");
+    assert.notDeepEqual(left, SCANNED, "the known bug is fixed: expect them equal");
   });
 }

@@ -61,3 +61,60 @@ async fn a_rollback_holds_up_only_the_reads_that_a_client_could_write_back() {
     assert_eq!(first.unwrap().result, ticket);
     cluster.stop().await;
 }
+
+/// The newer build keeps `scanned` in a cell of its own.
+fn tills(more: &str) -> String {
+    r#"
+    import { app, cell, read, route, t, write } from "roost-sdk";
+    const ticket = t.object({ cents: t.int(), ...(MORE && { scanned: t.optional(t.boolean()) }) });
+    class Till {
+      cents = cell(t.int(), 0);
+      OWN_CELL
+      put = write({ args: { ticket } }, ({ ticket }) => {
+        this.cents.set(ticket.cents);
+        if (ticket.scanned) this.mark.set(true);
+      });
+      get = read({ returns: ticket }, () => ({ cents: this.cents.get(), ...(MORE && { scanned: this.mark.get() }) }));
+    }
+    const show = route({ method: "GET", path: "/ticket", allow: "anyone" }, async (_, edge) =>
+      Response.json(await edge.object(Till, "scanned", { trusted: true }).get()));
+    export default app({ classes: { till: Till }, routes: [show] });
+    "#
+    .replace("OWN_CELL", if more == "true" { "mark = cell(t.boolean(), false);" } else { "" })
+    .replace("MORE", more)
+}
+
+#[tokio::test]
+async fn a_field_that_the_build_lacks_holds_up_only_the_objects_that_have_data_in_it() {
+    let (cluster, newer) = (Cluster::start(&[]).await, tills("true"));
+    cluster.deploy(&tills("false"), &[]).await.unwrap();
+    cluster.deploy(&newer, &[]).await.unwrap();
+    let [scanned, plain] = ["scanned", "plain"].map(|id| cluster.client.object("till", id));
+    let ticket = json!({"cents": 9, "scanned": true});
+    scanned.call::<()>("put", &json!({"ticket": ticket})).await.unwrap();
+    plain.call::<()>("put", &json!({"ticket": {"cents": 1}})).await.unwrap();
+    cluster.run(&["rollback"]).await.unwrap();
+
+    let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
+    let hasty = hasty.without_retries().build().unwrap();
+    let seen = hasty.object("till", "scanned");
+    tokio::join!(
+        is_told_to_wait(async || seen.read::<Value>("get", &()).await.unwrap_err()),
+        is_told_to_wait(async || seen.snapshot::<Value>("get", &()).await.unwrap_err()),
+        is_told_to_wait(async || hasty
+            .request::<Value>(Method::GET, "/ticket", &())
+            .await
+            .unwrap_err()),
+    );
+    assert_eq!(plain.call::<Value>("get", &()).await.unwrap().result, json!({"cents": 1}));
+
+    let mut watch = scanned.watch::<Value>("get", &()).unwrap();
+    let (first, deployed) = tokio::join!(watch.next(), cluster.deploy(&newer, &[]));
+    deployed.unwrap();
+    assert_eq!(first.unwrap().result, ticket);
+
+    cluster.run(&["rollback"]).await.unwrap();
+    cluster.run(&["retire", "till.mark"]).await.unwrap();
+    assert_eq!(scanned.call::<Value>("get", &()).await.unwrap().result, json!({"cents": 9}));
+    cluster.stop().await;
+}

@@ -464,6 +464,13 @@ fn run_turn(
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
     }
+    // Other writes go on, since they cannot reach such a member, and show nobody a value without it.
+    if !gaps.sent().is_empty()
+        && (method.read_only || !is_work(caller) && result.contains(&b'{'))
+        && let Some(path) = draft.guard.unseen(&*invocation.rows)
+    {
+        return Err(waiting_for(&path, caller));
+    }
     let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
     let ending = if draft.is_postponed.get() { Ending::Postponed } else { ending };
     if changes.answered_by.is_some() != matches!(ending, Ending::Later) {

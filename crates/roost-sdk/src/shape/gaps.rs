@@ -51,6 +51,10 @@ pub struct Gaps {
     /// Those of them that a client could write back.
     writable: BTreeMap<String, Names>,
     retired_stored: BTreeMap<String, Names>,
+    /// Those that clients can send to another build, arguments included.
+    pub(super) sent: Names,
+    /// By class, the fields that this build lacks, and in which another may keep one of those.
+    pub(super) unseen_fields: BTreeMap<String, Vec<String>>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
     anywhere: Names,
     /// The arguments that this build's methods lack, which an edge handler may take from a body.
@@ -144,6 +148,10 @@ impl Gaps {
         self.stored.get(class)
     }
 
+    pub(crate) fn sent(&self) -> &Names {
+        &self.sent
+    }
+
     pub(crate) fn writable_in(&self, class: &str) -> Option<&Names> {
         self.writable.get(class)
     }
@@ -153,9 +161,9 @@ impl Gaps {
         self.client_arguments.may_hold(class, name)
     }
 
-    /// Whether a member that this build lacks has the name of a stored one that a client could write back.
+    /// Whether a member that this build lacks has the name of one that a client could write back.
     pub(crate) fn is_writable_path(&self, path: &str) -> bool {
-        let mut names = self.writable.values().flat_map(|it| it.by_name.keys());
+        let mut names = self.writable.values().chain([&self.sent]).flat_map(|it| it.by_name.keys());
         names.any(|name| path.strip_suffix(name).is_some_and(|it| it.ends_with('.')))
     }
 
@@ -256,7 +264,11 @@ impl Gaps {
         self.lacking.insert(lack.path.clone());
         self.anywhere.add(lack);
         if let Some((method, _)) = lack.path.split_once("().").filter(|_| class.is_none()) {
-            self.carried.entry(format!("{method}()")).or_default().add(lack);
+            let method = format!("{method}()");
+            if self.client_arguments.has_method(&method) {
+                self.sent.add(lack);
+            }
+            self.carried.entry(method).or_default().add(lack);
         }
         let Some(class) = class else { return };
         self.stored.entry(class.into()).or_default().add(lack);
@@ -270,6 +282,7 @@ impl Gaps {
             let path = format!("{method}.{name}");
             let lack = Lack { path, name: name.clone(), ..Lack::default() };
             self.arguments.add(&lack);
+            self.sent.add(&lack);
             self.carried.entry(method.clone()).or_default().add(&lack);
         }
         if newer.may_have_other_types || !newer.added.is_empty() {
@@ -311,7 +324,7 @@ impl Names {
         self.by_name.get(name).is_some_and(|lack| lack.null_counts)
     }
 
-    fn add(&mut self, lack: &Lack) {
+    pub(super) fn add(&mut self, lack: &Lack) {
         let known = self.by_name.entry(lack.name.clone()).or_insert_with(|| lack.clone());
         known.null_counts |= lack.null_counts;
         if let Some(beside) = &lack.beside {
@@ -364,6 +377,35 @@ impl Names {
         let text = String::from_utf8_lossy(json);
         let is_in_text = |lack: &&Lack| text.contains(&Value::from(&lack.name[..]).to_string());
         self.by_name.values().find(is_in_text).map(|lack| &lack.path[..])
+    }
+
+    /// The path of one that the value holds where `shape` takes members of any name.
+    pub fn find_untyped(&self, json: &[u8], shape: &Shape) -> Option<&str> {
+        if self.is_empty() || !json.contains(&b'{') {
+            return None;
+        }
+        match serde_json::from_slice(json) {
+            Ok(value) => self.find_untyped_at(&value, &Place::at_root(shape)),
+            Err(_) => self.find_anyhow(json),
+        }
+    }
+
+    fn find_untyped_at(&self, value: &Value, place: &Place) -> Option<&str> {
+        match value {
+            Value::Array(items) => {
+                let place = place.item();
+                items.iter().find_map(|item| self.find_untyped_at(item, &place))
+            }
+            Value::Object(members) => {
+                let place = place.of_members(members);
+                members.iter().find_map(|(name, value)| {
+                    let counts = !value.is_null() || self.null_counts(name);
+                    (self.path_of(name).filter(|_| counts && !place.lists_its_members()))
+                        .or_else(|| self.find_untyped_at(value, &place.member(name)))
+                })
+            }
+            _ => None,
+        }
     }
 
     fn find_at(&self, value: &Value, place: &Place) -> Option<&str> {

@@ -31,6 +31,7 @@ mod returns;
 mod schema;
 mod span_notes;
 mod strays;
+mod unseen;
 mod variants;
 mod views;
 mod write_back;

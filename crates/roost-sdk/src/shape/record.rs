@@ -361,6 +361,7 @@ impl ShapeRecord {
         gaps.missing.extend(members.into_iter().map(|path| format!("member {path}")));
         let routes = self.routes.difference(&build.manifest.routes);
         gaps.missing.extend(routes.map(|it| format!("route {it}")));
+        self.add_unseen_stores(build, &mut gaps);
         gaps
     }
 

@@ -16,11 +16,17 @@ pub(super) struct ClientArguments {
     names: BTreeSet<String>,
     /// Those with an argument that may hold members of any name.
     open_classes: BTreeSet<String>,
+    /// The paths of the methods.
+    methods: BTreeSet<String>,
 }
 
 impl ClientArguments {
     pub fn may_hold(&self, class: &str, member: &str) -> bool {
         self.names.contains(member) || self.open_classes.contains(class)
+    }
+
+    pub fn has_method(&self, path: &str) -> bool {
+        self.methods.contains(path)
     }
 
     fn add_method(&mut self, class: &str, arguments: &[&String], facts: &Facts) {
@@ -60,6 +66,7 @@ impl ShapeRecord {
             if public.contains(method) || !ours.contains(method) {
                 let own = Vec::from_iter(arguments.iter().filter(|it| is_inside(it, method)));
                 found.add_method(class, &own, facts);
+                found.methods.insert(method.clone());
             }
         }
         found

@@ -190,6 +190,9 @@ impl Field {
         if may_have_members && self.is_watched() {
             self.draft.guard.inspect(self.name, self.views, json);
         }
+        if may_have_members {
+            self.draft.guard.note_untyped(self.views, json);
+        }
         self.draft.guard.stop_if_misread(self.name, self.views, json);
         parse(json).map_err(|error| {
             self.draft.guard.stop_if_named(json);

@@ -7,6 +7,7 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
+use crate::runtime::Rows;
 use crate::shape::{Gaps, Names, Stray, Views};
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct Guard {
     class: &'static str,
     /// The path of the first such member.
     met: OnceCell<String>,
+    /// The path of a client's member that a row had where it takes any. The row keeps it, but a result may not.
+    met_untyped: OnceCell<String>,
     is_migrating: Cell<bool>,
 }
 
@@ -23,7 +26,13 @@ pub struct Unreadable(pub String);
 
 impl Guard {
     pub fn new(gaps: Arc<Gaps>, class: &'static str) -> Self {
-        Self { gaps, class, met: OnceCell::new(), is_migrating: Cell::new(false) }
+        Self {
+            gaps,
+            class,
+            met: OnceCell::new(),
+            met_untyped: OnceCell::new(),
+            is_migrating: Cell::new(false),
+        }
     }
 
     pub fn gaps(&self) -> &Gaps {
@@ -32,6 +41,19 @@ impl Guard {
 
     pub fn met(&self) -> Option<&str> {
         self.met.get().map(String::as_str)
+    }
+
+    /// The path of a member or a field that a result may lack, though no row's type does.
+    pub(crate) fn unseen(&self, rows: &dyn Rows) -> Option<String> {
+        self.met_untyped.get().cloned().or_else(|| self.gaps.unseen_field_in(self.class, rows))
+    }
+
+    /// For a row that the turn reads.
+    #[inline]
+    pub(super) fn note_untyped(&self, views: &Views, json: &[u8]) {
+        if let Some(path) = self.gaps.sent().find_untyped(json, views.shape()) {
+            self.met_untyped.get_or_init(|| path.into());
+        }
     }
 
     /// A migration says what the new schema has, so it may drop members that no record shows.

@@ -35,5 +35,6 @@ mod skipped_members;
 mod tables;
 mod turns;
 mod unreadable_values;
+mod unseen_stores;
 mod untagged_enums;
 mod waiting_work;
