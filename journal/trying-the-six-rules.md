@@ -6,8 +6,8 @@ Each rule had a generated test that caught its planted bugs. Then models that ha
 |---|---|---|
 | [Deadlines](closing.md) | No loss in 14,656 orders under faults. In an upgrade, an object can stay closing for an hour. One whose callback polls stays closing for good | Both are known issues |
 | [Time](an-operators-word.md) | A metro that rebooted with right clocks took another's falsely ordered time, and freed its holds. A story had forbidden that, and had been turned round to expect it | Fixed, and the story is back |
-| [Restores](shut-until-reconciled.md) | A node that had missed the import let a client delete an object, and told `resume` that there was nothing to reconcile | Both fixed. Such a node still runs routes |
-| [Values](reads-that-could-be-written-back.md) | A member that the newer build keeps outside a typed row was left out of a read | See that entry |
+| [Restores](shut-until-reconciled.md) | A node that had missed the import let a client delete an object, and told `resume` that there was nothing to reconcile | Both fixed. The first fix let a repeated delete apply twice, which a third model found. Such a node still runs routes |
+| [Values](reads-that-could-be-written-back.md) | A member that the newer build keeps outside a typed row was left out of a read | Fixed, unless no argument's type shows the member |
 | [Routes](route-terms.md) | Nothing, in 6,940 writes beside kills and forged answers | |
 | [Doubts](doubts.md) | Concurrent erasures lost an entry of their index. A shard whose files were gone passed for one that had stopped | Fixed. Of exports from damaged stores, 172 of 1,272 were wrong before, and none of 1,056 after |
 
