@@ -153,6 +153,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
 | [full-size](full-size.md) | 240 unchanged nodes on one machine, in dilated time |
+| [cost-of-the-six-rules](cost-of-the-six-rules.md) | The on-sale in one metro, before and after the rules |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [generator-rounds](generator-rounds.md) | A generator for six times a site's peak, and buyers with a connection each |
 | [emulated-arrivals](emulated-arrivals.md) | Emulated packets travel while their sender is busy, and what that alone gains |
