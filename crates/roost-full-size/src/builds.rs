@@ -41,6 +41,10 @@ impl Builds {
 }
 
 fn of_tree(options: &Options) -> Result<Build> {
+    if let Some(file) = &options.built {
+        let program = file.canonicalize().with_context(|| format!("no {}", file.display()))?;
+        return Ok(Build { program, commit: file.display().to_string() });
+    }
     let commit = git(options, &["describe", "--always", "--dirty", "--abbrev=8", "--exclude=*"]);
     let program = compile(&options.root, &options.builds.join("tree"))?;
     Ok(Build { program, commit: commit.unwrap_or_else(|_| "unknown".to_owned()) })

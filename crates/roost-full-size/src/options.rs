@@ -91,6 +91,9 @@ pub struct Options {
     /// Build what the run needs, and stop
     #[arg(long, help_heading = "The instrument")]
     pub build_only: bool,
+    /// Build nothing, and run this copy of an earlier `target/full-size/tree/release/roost` as the tree's
+    #[arg(long, value_name = "FILE", help_heading = "The instrument")]
+    pub built: Option<PathBuf>,
 
     /// Further options of `roost bench`, such as `--protocol websocket`
     #[arg(last = true, value_name = "BENCH OPTIONS")]
