@@ -2,7 +2,7 @@
 //!
 //! A node follows four shards for each that it leads, all on the thread that serves its links. Nothing
 //! that thread does next waits for their rows, so it only queues the entries. They are applied by the
-//! first to come of a shard thread that has ended a step, and anyone who looks at rows that they change. So
+//! first to come of a shard thread, once they are [long](LONG_BYTES), and anyone who looks at rows that they change. So
 //! no reader can tell that they waited. `journal/followed-entries.md` has the figures.
 
 use roost_types::ids::LogIndex;
@@ -12,6 +12,9 @@ use super::WriteSet;
 
 /// Whoever adds more than this applies it all, so that no reader has to apply much.
 const MAX_BYTES: usize = 16 << 10;
+
+/// A backlog of this size is worth a shard thread's visit.
+const LONG_BYTES: usize = 2 << 10;
 
 /// Of the filter of spaces. A full backlog has about a hundred.
 const FILTER_WORDS: usize = 16;
@@ -44,6 +47,10 @@ impl EntryBacklog {
             self.spaces = [u64::MAX; FILTER_WORDS];
         }
         may_wait
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.bytes >= LONG_BYTES
     }
 
     pub fn may_change(&self, space: &[u8]) -> bool {

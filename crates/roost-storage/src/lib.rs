@@ -300,9 +300,15 @@ impl Storage {
         self.0.log.change(|log| self.count_memory(log));
     }
 
+    /// Whether [`Self::apply_long_backlogs`] has work.
+    pub fn has_long_backlog(&self) -> bool {
+        self.0.news.has_long_backlog.load(Relaxed)
+    }
+
     /// Does the work that [`Self::apply`] has put off for followed shards, which would otherwise fall
     /// to their next reader. For a thread that has time to spare.
-    pub fn apply_backlogs(&self) {
+    pub fn apply_long_backlogs(&self) {
+        self.0.news.has_long_backlog.store(false, Relaxed);
         self.0.table.load().shards.values().for_each(|rows| rows.offer_to_apply());
     }
 

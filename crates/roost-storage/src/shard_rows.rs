@@ -44,6 +44,8 @@ pub(super) struct AppliedNews {
     pub tasks: ReadTasks,
     /// About how much memory it has taken since this was last emptied.
     pub memory_bytes: AtomicUsize,
+    /// Some backlog has grown long since this was last cleared.
+    pub has_long_backlog: AtomicBool,
 }
 
 pub(super) struct Committed {
@@ -96,9 +98,10 @@ impl ShardRows {
         committed
     }
 
-    /// Applies the backlog, unless another thread is at the rows and will.
+    /// Applies the backlog if it is long, unless another thread is at the rows.
     pub fn offer_to_apply(&self) {
         if self.is_behind()
+            && self.backlog.lock().is_long()
             && let Some(mut committed) = self.committed.try_lock()
         {
             self.catch_up(&mut committed);
@@ -140,6 +143,9 @@ impl ShardRows {
         let mut backlog = self.backlog.lock();
         let may_wait = backlog.push(index, writes, is_followed);
         self.is_behind.store(true, Release);
+        if may_wait && backlog.is_long() {
+            self.news.has_long_backlog.store(true, Relaxed);
+        }
         drop(backlog);
         if !may_wait {
             drop(self.committed());

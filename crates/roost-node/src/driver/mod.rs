@@ -27,7 +27,7 @@ use roost_disk::Disks;
 pub use threads::drive;
 
 use crate::clock::{self, Alarm, SettingFile};
-use crate::exec::shard::{ShardThreads, Steps};
+use crate::exec::shard::ShardThreads;
 use crate::exec::turns::Seat;
 use crate::front::Front;
 use crate::hub::client_threads::{Answers, Asker};
@@ -77,15 +77,13 @@ pub struct Driver {
 enum Pause {
     /// To run the node's own turns, starting with this one.
     Turns(Turn),
-    /// To step these runners, and then run its own turns. It takes none of those beforehand, since a
-    /// slow handler may have the thread replaced, and that turn would then never end.
-    Steps(Steps),
     Stop,
 }
 
 impl Driver {
     pub fn new(node: Front, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
-        let runners = node.core.lock().take_runners(node.folder().settings.threads.shard());
+        let runners = ShardThreads::runners_for(node.folder().settings.threads.shard());
+        let runners = node.core.lock().take_runners(runners);
         if node.client_threads.count() > 0 {
             node.core.lock().lend_reads();
         }
@@ -199,11 +197,8 @@ impl Driver {
         }
         self.events = events;
         self.take_reports(core);
-        let steps = self.shards.post(now.instant, core.take_parcels());
-        match steps.is_empty() {
-            true => core.next_turn(now).map(Pause::Turns),
-            false => Some(Pause::Steps(steps)),
-        }
+        self.shards.post(now.instant, core.take_parcels());
+        core.next_turn(now).map(Pause::Turns)
     }
 
     fn handle_inputs(&mut self, now: Now, core: &mut Node) {

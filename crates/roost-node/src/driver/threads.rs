@@ -14,8 +14,6 @@ use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, run_own_turns};
-use crate::clock;
-use crate::exec::shard::ShardThreads;
 use crate::exec::turns::Seat;
 use crate::front::{Front, watch};
 
@@ -25,7 +23,6 @@ const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
 struct Engine {
     runtime: Runtime,
     node: Front,
-    shards: Arc<ShardThreads>,
     /// Locked only while it is polled.
     driver: Mutex<Option<Driver>>,
 }
@@ -33,12 +30,7 @@ struct Engine {
 /// Drives the node until it stops. The calling thread becomes the watchdog.
 pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     let node = driver.node.clone();
-    let engine = Arc::new(Engine {
-        runtime,
-        node: node.clone(),
-        shards: Arc::clone(&driver.shards),
-        driver: Mutex::new(Some(driver)),
-    });
+    let engine = Arc::new(Engine { runtime, node: node.clone(), driver: Mutex::new(Some(driver)) });
     let (turns, driven) = (&node.exec.turns, Arc::clone(&engine));
     turns.start_thread("driver", move |seat| driven.run(seat))?;
     watch::thread::start(&node.exec, Arc::clone(&node.watches))?;
@@ -57,17 +49,10 @@ impl Engine {
                 Some(driver) => driver.poll(cx),
                 None => Poll::Ready(Pause::Stop),
             });
-            let turn = match self.runtime.block_on(unconstrained(batches)) {
-                Pause::Stop => return self.node.exec.turns.stop(),
-                Pause::Turns(first) => Some(first),
-                Pause::Steps(steps) => {
-                    if !steps.into_iter().all(|id| self.shards.step_here(id, seat)) {
-                        return;
-                    }
-                    self.node.core.lock().next_turn(clock::now())
-                }
+            let Pause::Turns(first) = self.runtime.block_on(unconstrained(batches)) else {
+                return self.node.exec.turns.stop();
             };
-            if turn.is_some_and(|turn| !run_own_turns(&self.node, seat, turn, &mut backlog)) {
+            if !run_own_turns(&self.node, seat, first, &mut backlog) {
                 return;
             }
         }

@@ -79,7 +79,6 @@ async fn a_shard_thread_that_hangs_is_replaced_and_its_other_objects_are_served(
     let add_to_all = async || join_all(bystanders.iter().map(|id| owner.add(id, 1))).await;
     assert_eq!(add_to_all().await, [1; 20]);
 
-    // Only a round with several calls wakes a shard thread.
     let hang =
         async |number| owner.call(&format!("h{number}@a/hang_on_a_shard_thread"), "{}").await;
     let bursts = async {
@@ -96,7 +95,7 @@ async fn a_shard_thread_that_hangs_is_replaced_and_its_other_objects_are_served(
 }
 
 #[tokio::test]
-async fn a_snapshot_read_is_answered_though_a_slow_write_of_its_round_has_the_driver_replaced() {
+async fn a_snapshot_read_is_answered_though_a_slow_write_of_its_round_has_its_thread_replaced() {
     let mut cluster = Cluster::plan(Mode::Dev, 2.0);
     (cluster.settings[0].threads.client, cluster.settings[0].threads.shard) = (Some(0), Some(1));
     let cluster = cluster.launch().await;
@@ -104,7 +103,7 @@ async fn a_snapshot_read_is_answered_though_a_slow_write_of_its_round_has_the_dr
     owner.add("c@a", 7).await;
     owner.add("slow@a", 0).await;
 
-    // One write to the socket makes them one round, and so few calls are left to the driver.
+    // One write to the socket makes them one round.
     let commands = [
         json!({ "id": 1, "op": "call", "class": "counter", "object": "slow@a", "method": "stall", "args": { "millis": 500 } }),
         json!({ "id": 2, "op": "call", "class": "counter", "object": "c@a", "method": "total", "read": "snapshot" }),

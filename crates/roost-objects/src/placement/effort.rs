@@ -19,6 +19,18 @@ impl Effort {
         self.rounds += 1;
     }
 
+    /// Of a pool of `threads` that share these jobs: its busiest job's, or its mean thread's if that
+    /// is more. Its busiest thread would say less, since that one takes all the short jobs.
+    pub fn of_pool(jobs: impl Iterator<Item = Self>, threads: usize) -> Self {
+        let (mut busiest, mut all) = (Self::default(), Self::default());
+        for job in jobs {
+            busiest = busiest.max(job);
+            all = Self { time: all.time + job.time, rounds: all.rounds + job.rounds };
+        }
+        let threads = threads.max(1) as u32;
+        busiest.max(Self { time: all.time / threads, rounds: all.rounds / threads })
+    }
+
     fn round(self) -> Duration {
         self.time / self.rounds.max(1)
     }

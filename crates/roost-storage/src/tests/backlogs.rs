@@ -92,11 +92,14 @@ fn a_change_to_a_tracked_space_is_told_at_once() {
 }
 
 #[test]
-fn a_backlog_is_applied_by_a_thread_that_offers_and_never_grows_long() {
+fn a_long_backlog_is_applied_by_a_thread_that_offers_and_never_grows_far() {
     let storage = with_backlog().storage;
-    storage.apply_backlogs();
-    assert!(!is_behind(&storage));
-    let waited = [3, 4].map(|n| {
+    assert!(!storage.has_long_backlog());
+    apply_padded(&storage, 3, 3000);
+    assert!(storage.has_long_backlog());
+    storage.apply_long_backlogs();
+    assert!(!is_behind(&storage) && !storage.has_long_backlog());
+    let waited = [4, 5].map(|n| {
         apply_padded(&storage, n, 10_000);
         is_behind(&storage)
     });
@@ -110,13 +113,13 @@ fn entries_apply_in_order_whichever_threads_apply_them() {
     let follower = storage.clone();
     let following = std::thread::spawn(move || {
         for n in 3..30_000 {
-            apply(&follower, n);
+            apply_padded(&follower, n, 1000);
             assert!(n % 50 > 0 || entry_of(&follower.committed(SHARD, &SPACE)) == n);
         }
     });
     let mut seen = 0;
     while !following.is_finished() {
-        storage.apply_backlogs();
+        storage.apply_long_backlogs();
         let entry = entry_of(&storage.committed(SHARD, &SPACE));
         assert!(entry >= std::mem::replace(&mut seen, entry));
     }

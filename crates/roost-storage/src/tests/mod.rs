@@ -50,7 +50,7 @@ impl Rig {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.storage.apply_backlogs();
+        self.storage.0.table.load().shards.values().for_each(|rows| drop(rows.committed()));
         self.storage.0.log.change(|log| {
             self.storage.count_memory(log);
             log.schedule.memory_bytes

@@ -1,15 +1,17 @@
 //! The threads that step the node's [runners](roost_core::runner), and the post to and from them.
 //!
-//! A shard thread sets no timer. It works until its runner has nothing to do now, and then sleeps
-//! until the driver wakes it, for a parcel or because the runner is due.
+//! There are more runners than threads, so that most shards have a runner to themselves, and the
+//! [`Rota`] spreads those over the threads by their load. One more job applies the entries that the
+//! node has queued for the shards that it follows.
 //!
-//! After each step it applies the entries that the node has queued for the shards that it follows.
-//!
-//! To wake a thread costs as much as a few calls. So if a round brings no more than that, the driver
-//! steps the sleeping threads' runners itself.
+//! A shard thread sets no timer. It sleeps when no job waits, until the driver or another thread wakes it.
+
+mod rota;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -19,14 +21,12 @@ use roost_core::runner::{Parcel, Report, RunnerId, SharedRunner};
 use roost_core::time::Instant;
 use smallvec::SmallVec;
 
+use self::rota::Rota;
 use crate::clock;
 use crate::exec::Exec;
 use crate::exec::turns::Seat;
 use crate::hub::hold_ups::HoldUps;
 use crate::hub::inbox::Event;
-
-/// A round with more calls than this wakes threads. See journal/shard-threads.md.
-const FEW_CALLS: usize = 6;
 
 /// How long turns run before their writes are sealed and newer mail is read.
 const SLICE: Duration = Duration::from_micros(250);
@@ -35,15 +35,21 @@ const SLICE: Duration = Duration::from_micros(250);
 /// that anyway, and a step's own costs are a tenth of a short slice. See journal/fresh-rows.md.
 const FULL_STEPS_FOR_LONG_SLICES: u32 = 4;
 
+/// The driver looks again this soon at a job that waits for a busy thread, in case that one is stuck.
+const RECHECK_AFTER: Duration = Duration::from_millis(1);
+
 pub struct ShardThreads {
     node: Exec,
+    /// Each is the job with its number. The next job applies followed entries.
     runners: Vec<SharedRunner>,
     state: Mutex<State>,
+    has_reports: AtomicBool,
     /// One for each thread.
     woken: Vec<Condvar>,
 }
 
 struct State {
+    rota: Rota,
     mailboxes: Vec<Mailbox>,
     reports: Vec<Report>,
 }
@@ -51,8 +57,6 @@ struct State {
 #[derive(Default)]
 struct Mailbox {
     parcels: Vec<Parcel>,
-    /// Only its thread may step the runner, and otherwise only the driver.
-    is_awake: bool,
     /// As of the end of its last step.
     due: Option<Instant>,
     /// Its last step left work undone, or never ended.
@@ -63,112 +67,149 @@ struct Mailbox {
     effort: Effort,
 }
 
-/// The runners that the driver should step itself.
-pub type Steps = SmallVec<[RunnerId; 4]>;
-
 impl ShardThreads {
+    /// How many runners suit so many threads. A node leads about four shards, and more after a failover.
+    pub fn runners_for(threads: usize) -> usize {
+        if threads > 1 { 2 * threads } else { threads }
+    }
+
     pub fn start(node: &Exec, runners: Vec<SharedRunner>) -> io::Result<Arc<Self>> {
+        let count = node.folder().settings.threads.shard();
         let mailboxes = runners.iter().map(|_| Mailbox::default()).collect();
+        let rota = Rota::new(runners.len() + 1, count);
         let threads = Arc::new(Self {
             node: node.clone(),
-            state: Mutex::new(State { mailboxes, reports: Vec::new() }),
-            woken: runners.iter().map(|_| Condvar::new()).collect(),
+            state: Mutex::new(State { rota, mailboxes, reports: Vec::new() }),
+            has_reports: AtomicBool::new(false),
+            woken: (0..count).map(|_| Condvar::new()).collect(),
             runners,
         });
-        for id in (0..threads.runners.len()).map(RunnerId) {
+        for number in 0..count {
             let threads = Arc::clone(&threads);
-            node.turns.start_thread("shard", move |seat| threads.work(id, seat))?;
+            node.turns.start_thread("shard", move |seat| threads.work(number, seat))?;
         }
         Ok(threads)
     }
 
-    /// Called by the driver in each round. Each runner with work is woken or returned.
-    pub fn post(&self, now: Instant, parcels: impl Iterator<Item = (RunnerId, Parcel)>) -> Steps {
+    /// Called by the driver, as often as it likes. It wakes one thread at most.
+    pub fn post(&self, now: Instant, parcels: impl Iterator<Item = (RunnerId, Parcel)>) {
         let parcels = SmallVec::<[_; 4]>::from_iter(parcels);
-        let are_few = parcels.iter().map(|(_, parcel)| parcel.calls()).sum::<usize>() <= FEW_CALLS;
-        let (mut state, mut here, mut woken) = (self.state.lock(), Steps::new(), Steps::new());
+        let mut state = self.state.lock();
         parcels.into_iter().for_each(|(id, parcel)| state.mailboxes[id.0].parcels.push(parcel));
-        for (id, mailbox) in state.mailboxes.iter_mut().enumerate() {
-            if mailbox.wake_at().is_some_and(|at| at <= now) {
-                mailbox.is_awake = mailbox.is_behind || !are_few;
-                if mailbox.is_awake { &mut woken } else { &mut here }.push(RunnerId(id));
-            }
+        state.add_due_runners(now);
+        if self.node.views.storage().has_long_backlog() {
+            state.rota.add(self.runners.len());
         }
-        drop(state);
-        woken.into_iter().for_each(|id| _ = self.woken[id.0].notify_one());
-        here
+        self.wake_if_worth_it(state, now);
     }
 
     /// Swaps the reports into `empty`. One that comes later wakes the driver.
     pub fn take_reports(&self, empty: &mut Vec<Report>) {
-        std::mem::swap(&mut self.state.lock().reports, empty);
+        if self.has_reports.load(Acquire) {
+            let mut state = self.state.lock();
+            self.has_reports.store(false, Release);
+            std::mem::swap(&mut state.reports, empty);
+        }
     }
 
     /// When the driver must next [post](Self::post), even if it has no parcel.
     pub fn wake_at(&self) -> Option<Instant> {
-        self.state.lock().mailboxes.iter().filter_map(Mailbox::wake_at).min()
+        let State { rota, mailboxes, .. } = &*self.state.lock();
+        let idle = mailboxes.iter().enumerate().filter(|&(job, _)| !rota.has(job));
+        let recheck = rota.holds_back().then(|| clock::instant() + RECHECK_AFTER);
+        idle.filter_map(|(_, mailbox)| mailbox.wake_at()).chain(recheck).min()
     }
 
-    /// That of the busiest thread since the last call.
+    /// Since the last call: that of the busiest runner, or of the mean thread if that is more.
     pub fn take_effort(&self) -> Effort {
         let mailboxes = &mut self.state.lock().mailboxes;
-        mailboxes.iter_mut().map(|it| std::mem::take(&mut it.effort)).max().unwrap_or_default()
+        let efforts = mailboxes.iter_mut().map(|it| std::mem::take(&mut it.effort));
+        Effort::of_pool(efforts, self.woken.len())
     }
 
-    /// Called by the driver, with nothing locked. Returns false if its thread has been replaced.
-    pub fn step_here(&self, id: RunnerId, seat: Seat) -> bool {
-        self.step(id, seat).is_some()
+    fn wake_if_worth_it(&self, mut state: MutexGuard<'_, State>, now: Instant) {
+        let thread = state.rota.next_to_wake(now);
+        drop(state);
+        thread.into_iter().for_each(|thread| _ = self.woken[thread].notify_one());
     }
 
-    /// Returns once another thread has taken its place.
-    fn work(&self, id: RunnerId, seat: Seat) {
+    /// Returns once another thread has taken its place. That one ends the job that this was at.
+    fn work(&self, number: usize, seat: Seat) {
         let (inbox, mut hold_ups) = (&self.node.inbox, HoldUps::default());
-        let storage = self.node.views.storage();
         loop {
-            let is_asleep = |state: &mut State| !state.mailboxes[id.0].is_awake;
-            self.woken[id.0].wait_while(&mut self.state.lock(), is_asleep);
-            let began = clock::instant();
-            let Some(mut state) = self.step(id, seat) else { return };
-            let mailbox = &mut state.mailboxes[id.0];
-            mailbox.is_awake = mailbox.is_behind || !mailbox.parcels.is_empty();
-            mailbox.effort.count_round(clock::instant() - began);
+            let (mut state, job, began) = self.next_job(number);
+            let Some(mailbox) = state.mailboxes.get_mut(job) else {
+                self.wake_if_worth_it(state, began);
+                self.node.views.storage().apply_long_backlogs();
+                continue;
+            };
+            let (parcels, slice) = mailbox.begin_step();
+            self.wake_if_worth_it(state, began);
+            let Some((report, due)) = self.step(&self.runners[job], seat, parcels, slice) else {
+                return;
+            };
+            let (mut state, now) = (self.state.lock(), clock::instant());
+            state.mailboxes[job].end_step(now - began, due, now);
+            state.reports.push(report);
+            self.has_reports.store(true, Release);
+            // Before the driver is woken, which must then see when the runner is due.
+            state.rota.finish(number, now);
             drop(state);
             inbox.push(Event::Wake);
-            storage.apply_backlogs();
             let hold_up = hold_ups.end_round(began);
             hold_up.into_iter().for_each(|it| inbox.push(Event::Input(Input::HeldUp(it))));
         }
     }
 
-    /// Gives the runner its parcels and a slice of turns, and posts its report. `None` if a turn took
-    /// so long that this thread has been replaced.
-    fn step(&self, id: RunnerId, seat: Seat) -> Option<MutexGuard<'_, State>> {
-        let (parcels, slice) = self.state.lock().mailboxes[id.0].begin_step();
+    fn next_job(&self, number: usize) -> (MutexGuard<'_, State>, usize, Instant) {
+        let mut state = self.state.lock();
+        loop {
+            self.woken[number].wait_while(&mut state, |state| state.rota.is_asleep(number));
+            let now = clock::instant();
+            state.rota.finish(number, now);
+            state.add_due_runners(now);
+            if let Some(job) = state.rota.take(number, now) {
+                return (state, job, now);
+            }
+        }
+    }
+
+    /// Gives the runner its parcels and a slice of turns. Returns its report and when it is next due,
+    /// unless a turn took so long that this thread has been replaced.
+    fn step(
+        &self,
+        shared: &SharedRunner,
+        seat: Seat,
+        parcels: Vec<Parcel>,
+        slice: Duration,
+    ) -> Option<(Report, Option<Instant>)> {
         // Read after the parcels are taken, so that nothing in them is timed from before it came.
         let began = clock::now();
-        let mut runner = self.runners[id.0].lock();
+        let mut runner = shared.lock();
         parcels.into_iter().for_each(|parcel| runner.handle(began, parcel));
         if let Some(first) = runner.next_turn(began) {
             drop(runner);
             // In a flood, turns get as long as it took to queue and shed the calls.
             let slice = slice.max(clock::instant() - began.instant);
             let next = |now, finished: Option<_>, goes_on: bool| {
-                let mut runner = self.runners[id.0].lock();
+                let mut runner = shared.lock();
                 finished.into_iter().for_each(|turn| runner.finish_turn(now, turn));
                 goes_on.then(|| runner.next_turn(now)).flatten()
             };
             self.node.turns.run_slice(&self.node, seat, first, slice, next)?;
-            runner = self.runners[id.0].lock();
+            runner = shared.lock();
         }
-        let now = clock::now();
-        let (report, due) = (runner.flush(now), runner.wake_at());
-        drop(runner);
+        Some((runner.flush(clock::now()), runner.wake_at()))
+    }
+}
 
-        let mut state = self.state.lock();
-        state.reports.push(report);
-        let mailbox = &mut state.mailboxes[id.0];
-        (mailbox.due, mailbox.is_behind) = (due, due.is_some_and(|due| due <= now.instant));
-        Some(state)
+impl State {
+    fn add_due_runners(&mut self, now: Instant) {
+        for (job, mailbox) in self.mailboxes.iter().enumerate() {
+            if mailbox.wake_at().is_some_and(|at| at <= now) {
+                self.rota.add(job);
+            }
+        }
     }
 }
 
@@ -181,9 +222,14 @@ impl Mailbox {
         (std::mem::take(&mut self.parcels), slice)
     }
 
-    /// When its runner next needs a step, unless its thread is awake to see to that.
+    fn end_step(&mut self, took: Duration, due: Option<Instant>, now: Instant) {
+        self.effort.count_round(took);
+        (self.due, self.is_behind) = (due, due.is_some_and(|due| due <= now));
+    }
+
+    /// When its runner next needs a step.
     fn wake_at(&self) -> Option<Instant> {
         let has_work = self.is_behind || !self.parcels.is_empty();
-        has_work.then(Instant::default).or(self.due).filter(|_| !self.is_awake)
+        has_work.then(Instant::default).or(self.due)
     }
 }
