@@ -14,19 +14,19 @@ pub struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     #[inline]
-    pub fn add(&mut self, name: &'a str, value: &'a [u8]) {
-        self.push(name, value, NGHTTP2_NV_FLAG_NONE);
+    pub fn add(&mut self, name: &'a (impl AsRef<[u8]> + ?Sized), value: &'a [u8]) {
+        self.push(name.as_ref(), value, NGHTTP2_NV_FLAG_NONE);
     }
 
     /// Keeps it out of the table of recent fields: for a secret, or a value that seldom repeats and
     /// would only push out those that do.
     #[inline]
-    pub fn add_unindexed(&mut self, name: &'a str, value: &'a [u8]) {
-        self.push(name, value, NGHTTP2_NV_FLAG_NO_INDEX);
+    pub fn add_unindexed(&mut self, name: &'a (impl AsRef<[u8]> + ?Sized), value: &'a [u8]) {
+        self.push(name.as_ref(), value, NGHTTP2_NV_FLAG_NO_INDEX);
     }
 
     #[inline]
-    fn push(&mut self, name: &'a str, value: &'a [u8], flags: nghttp2_nv_flag) {
+    fn push(&mut self, name: &'a [u8], value: &'a [u8], flags: nghttp2_nv_flag) {
         // The library only reads through these pointers.
         self.list.push(nghttp2_nv {
             name: name.as_ptr().cast_mut(),

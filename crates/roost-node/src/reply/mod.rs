@@ -1,6 +1,7 @@
 //! Responses, and errors as `application/problem+json`.
 
 mod body;
+pub mod headers;
 mod methods;
 
 use std::borrow::Cow;
@@ -8,11 +9,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
-use http::header::{
-    ACCEPT_ENCODING, ALLOW, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, EXPIRES, RETRY_AFTER,
-    WWW_AUTHENTICATE,
-};
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame};
@@ -24,16 +21,23 @@ use roost_sdk::runtime::Failure;
 use serde::Serialize;
 
 pub use self::body::{content, parse};
+pub use self::headers::{Headers, Name};
 pub use self::methods::Methods;
 
-/// Those of a call's reply, with the two that hyper adds.
-const USUAL_HEADERS: usize = 7;
-
 pub type Body = Either<Full<Bytes>, UnsyncBoxBody<Bytes, io::Error>>;
-pub type Response = http::Response<Body>;
+
+pub struct Response {
+    pub status: StatusCode,
+    pub headers: Headers,
+    pub body: Body,
+}
 
 pub fn response(content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    typed(content_type, Either::Left(Full::new(body.into())))
+    typed(content_type, whole(body))
+}
+
+pub fn whole(body: impl Into<Bytes>) -> Body {
+    Either::Left(Full::new(body.into()))
 }
 
 pub fn json(value: &impl Serialize) -> Response {
@@ -50,7 +54,7 @@ pub fn stream(
 
 /// Holds `guard` for as long as a streamed body lasts.
 pub fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Response {
-    response.map(|body| match body {
+    let body = match response.body {
         Either::Right(stream) => {
             let guarded = stream.map_frame(move |frame| {
                 let _ = &guard;
@@ -59,31 +63,45 @@ pub fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Respon
             Either::Right(guarded.boxed_unsync())
         }
         whole => whole,
-    })
+    };
+    Response { body, ..response }
 }
 
 /// A cache may keep a reply that says nothing, and would answer later reads with it. Only an edge
 /// handler can know that this is safe.
-pub fn forbid_caching_by_default(response: &mut Response) {
-    let headers = response.headers_mut();
-    if !headers.contains_key(EXPIRES) {
-        headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+pub fn forbid_caching_by_default(Response { headers, .. }: &mut Response) {
+    if !headers.has(Name::Expires) && !headers.has(Name::CacheControl) {
+        headers.add(Name::CacheControl, "no-store");
     }
 }
 
-/// The answer to a `HEAD`. Over HTTP/2 the body would be sent, which clients take for an error.
-pub fn without_body(mut response: Response) -> Response {
-    if let Some(length) = response.body().size_hint().exact() {
-        response.headers_mut().entry(CONTENT_LENGTH).or_insert(length.into());
+/// For the answer to a `HEAD`. Over HTTP/2 the body would be sent, which clients take for an error.
+pub fn drop_body(Response { headers, body, .. }: &mut Response) {
+    if let Some(length) = body.size_hint().exact().filter(|_| !headers.has(Name::ContentLength)) {
+        headers.add(Name::ContentLength, itoa::Buffer::new().format(length));
     }
-    response.map(|_| Either::Left(Full::default()))
+    *body = whole("");
 }
 
 fn typed(content_type: &'static str, body: Body) -> Response {
-    let mut response = Response::new(body);
-    response.headers_mut().reserve(USUAL_HEADERS);
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-    response
+    let mut headers = Headers::default();
+    headers.add(Name::ContentType, content_type);
+    Response { status: StatusCode::OK, headers, body }
+}
+
+impl From<http::Response<Bytes>> for Response {
+    fn from(response: http::Response<Bytes>) -> Self {
+        let (status, headers) = (response.status(), response.headers().into());
+        Self { status, headers, body: whole(response.into_body()) }
+    }
+}
+
+impl From<Response> for http::Response<Body> {
+    fn from(Response { status, headers, body }: Response) -> Self {
+        let mut response = Self::new(body);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers.into());
+        response
+    }
 }
 
 /// Why a request failed.
@@ -242,20 +260,19 @@ impl From<request::Problem> for Problem {
 impl From<Problem> for Response {
     fn from(problem: Problem) -> Self {
         let mut response = response("application/problem+json", problem.to_json());
-        *response.status_mut() =
-            StatusCode::from_u16(problem.status).expect("a three-digit status");
+        response.status = StatusCode::from_u16(problem.status).expect("a three-digit status");
         if problem.retryable {
-            let seconds = u16::from(problem.retry_after.unwrap_or(1));
-            response.headers_mut().insert(RETRY_AFTER, seconds.into());
+            let seconds = problem.retry_after.unwrap_or(1);
+            response.headers.add(Name::RetryAfter, itoa::Buffer::new().format(seconds));
         }
         let advice = match problem.status {
-            401 => Some((WWW_AUTHENTICATE, "Bearer")),
-            405 => problem.allowed.as_deref().map(|allowed| (ALLOW, allowed)),
-            415 => Some((ACCEPT_ENCODING, "identity")),
+            401 => Some((Name::WwwAuthenticate, "Bearer")),
+            405 => problem.allowed.as_deref().map(|allowed| (Name::Allow, allowed)),
+            415 => Some((Name::AcceptEncoding, "identity")),
             _ => None,
         };
         if let Some((name, value)) = advice {
-            response.headers_mut().insert(name, value.parse().expect("it is plain words"));
+            response.headers.add(name, value);
         }
         response
     }

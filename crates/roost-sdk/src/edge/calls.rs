@@ -35,13 +35,14 @@ impl RequestCalls {
         let headers = request.headers();
         let read = headers.get("roost-read");
         let wants_copies = read.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"snapshot"));
+        let has_key = headers.contains_key("idempotency-key");
         Self {
             objects,
-            has_key: headers.contains_key("idempotency-key"),
+            has_key,
             // A least version does not say of which object it is. Only owners are sure to have it.
             takes_copies: wants_copies && !headers.contains_key("roost-min-version"),
             unrefuted: Arc::default(),
-            earlier_sends: EarlierSends::of_route(request.method(), headers),
+            earlier_sends: EarlierSends::of_route(request.method(), has_key),
             unkeyed_write: OnceLock::new(),
         }
     }

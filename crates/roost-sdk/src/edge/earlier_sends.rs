@@ -1,6 +1,6 @@
 //! Whether a request may repeat one that has written. Its errors cannot then say `not_applied`.
 
-use http::{HeaderMap, Method};
+use http::Method;
 
 #[doc(hidden)]
 #[derive(Clone, Copy)]
@@ -13,15 +13,15 @@ pub enum EarlierSends {
 
 impl EarlierSends {
     /// With no key, each send of a call is a write of its own.
-    pub fn of_call(method: &Method, headers: &HeaderMap) -> Self {
-        match !method.is_safe() && headers.contains_key("idempotency-key") {
+    pub fn of_call(method: &Method, is_keyed: bool) -> Self {
+        match !method.is_safe() && is_keyed {
             true => Self::MayHaveWritten,
             false => Self::WroteNothing,
         }
     }
 
-    pub fn of_route(method: &Method, headers: &HeaderMap) -> Self {
-        match Self::of_call(method, headers) {
+    pub fn of_route(method: &Method, is_keyed: bool) -> Self {
+        match Self::of_call(method, is_keyed) {
             _ if method.is_safe() => Self::WroteNothing,
             Self::WroteNothing if !method.is_idempotent() => Self::MayShareAKey,
             _ => Self::MayHaveWritten,

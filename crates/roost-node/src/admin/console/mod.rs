@@ -1,8 +1,5 @@
 //! The console's files. They hold no data: the page asks each node for that, with an admin token.
 
-use http::HeaderValue;
-use http::header::CONTENT_SECURITY_POLICY;
-
 use crate::reply::{Response, response};
 
 /// The page holds an admin token, so it runs no script but its own, and in no other page's frame.
@@ -20,6 +17,6 @@ pub fn file(path: &str) -> Option<Response> {
         _ => return None,
     };
     let mut file = response(content_type, text);
-    file.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+    file.headers.add_spelled("content-security-policy", POLICY);
     Some(file)
 }

@@ -7,7 +7,6 @@ use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Request, Timing};
@@ -16,10 +15,7 @@ use roost_core::token_bucket::TokenBucket;
 use roost_core::trace::TraceId;
 
 use crate::clock;
-use crate::reply::Problem;
-
-static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
-static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+use crate::reply::{Headers, Name, Problem};
 
 /// Longer than the way to any object and back.
 const SLOW: Duration = Duration::from_millis(500);
@@ -27,9 +23,8 @@ const SLOW: Duration = Duration::from_millis(500);
 const LINE_COST: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_secs(5);
 
-pub fn trace_in(headers: &HeaderMap) -> Option<TraceId> {
-    let value = headers.get(&TRACEPARENT).or_else(|| headers.get(&REQUEST_ID))?;
-    Some(TraceId::new(value.as_bytes()))
+pub fn trace_in(headers: &Headers) -> Option<TraceId> {
+    headers.get(Name::Traceparent).or_else(|| headers.get(Name::RequestId)).map(TraceId::new)
 }
 
 pub struct Ended {

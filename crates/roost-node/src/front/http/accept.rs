@@ -1,9 +1,9 @@
 //! Reads `Accept`, by which a client asks to watch a method and not to call it once.
 
-use http::HeaderMap;
-use http::header::ACCEPT;
 use mediatype::names::Q;
 use mediatype::{MediaType, MediaTypeList, Name, ReadParams, media_type};
+
+use crate::reply::{self, Headers};
 
 const EVENTS: MediaType<'_> = media_type!(TEXT / EVENT_STREAM);
 const HEARTBEATS: Name<'_> = Name::new_unchecked("heartbeats");
@@ -18,8 +18,11 @@ pub enum Wanted {
 }
 
 /// A stream never ends, so no wildcard asks for one. It must be named, and not ranked below JSON.
-pub fn wanted(headers: &HeaderMap) -> Wanted {
-    let Some(events) = named(headers, EVENTS) else { return Wanted::OneAnswer };
+pub fn wanted(headers: &Headers) -> Wanted {
+    // What most clients accept has no hyphen, and need not be parsed.
+    let may_name_events = headers.all(reply::Name::Accept).any(|line| line.contains(&b'-'));
+    let events = may_name_events.then(|| named(headers, EVENTS)).flatten();
+    let Some(events) = events else { return Wanted::OneAnswer };
     let json = named(headers, media_type!(APPLICATION / JSON));
     if weight(&events) == 0.0 || json.is_some_and(|json| weight(&json) > weight(&events)) {
         return Wanted::OneAnswer;
@@ -27,17 +30,18 @@ pub fn wanted(headers: &HeaderMap) -> Wanted {
     if is_on(&events, HEARTBEATS) { Wanted::EventsWithHeartbeats } else { Wanted::Events }
 }
 
-pub fn wants_differences(headers: &HeaderMap) -> bool {
+pub fn wants_differences(headers: &Headers) -> bool {
     named(headers, EVENTS).is_some_and(|events| is_on(&events, DIFFERENCES))
 }
 
 /// Whether the client will open a visit's stream anew now and then, to show that it is alive.
-pub fn offers_renewals(headers: &HeaderMap) -> bool {
+pub fn offers_renewals(headers: &Headers) -> bool {
     named(headers, EVENTS).is_some_and(|events| is_on(&events, RENEWALS))
 }
 
-fn named<'a>(headers: &'a HeaderMap, kind: MediaType<'_>) -> Option<MediaType<'a>> {
-    let lines = headers.get_all(ACCEPT).iter().filter_map(|line| line.to_str().ok());
+fn named<'a>(headers: &'a Headers, kind: MediaType<'_>) -> Option<MediaType<'a>> {
+    let lines = headers.all(reply::Name::Accept).filter(|line| line.is_ascii());
+    let lines = lines.filter_map(|line| str::from_utf8(line).ok());
     lines.flat_map(MediaTypeList::new).flatten().find(|it| it.essence() == kind)
 }
 
@@ -53,6 +57,7 @@ fn weight(kind: &MediaType<'_>) -> f32 {
 mod tests {
     use super::Wanted::{Events, EventsWithHeartbeats, OneAnswer};
     use super::*;
+    use crate::reply::headers::Header;
 
     #[test]
     fn it_is_read_as_a_list_of_media_types() {
@@ -69,7 +74,7 @@ mod tests {
             ("text/plain; note=\"a, text/event-stream, b\"", OneAnswer),
             ("text/*, */*", OneAnswer),
         ] {
-            let headers = HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())]);
+            let headers = Headers::from_iter([Header::new(b"accept", accept.as_bytes())]);
             assert_eq!(wanted(&headers), expected, "{accept}");
         }
     }

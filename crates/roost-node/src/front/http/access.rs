@@ -4,15 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::Method;
-use http::header::AUTHORIZATION;
-use http::request::Parts;
 use roost_sdk::runtime::Caller;
 
+use super::head::Head;
 use super::health;
 use crate::clock;
 use crate::front::Front;
 use crate::front::client::token::{Grant, Identity};
-use crate::reply::Problem;
+use crate::reply::{Name, Problem};
 
 /// A node that starts meets its peers within some milliseconds, if they are up.
 const INFORMED_WITHIN: Duration = Duration::from_secs(1);
@@ -22,10 +21,10 @@ const INFORMED_POLL: Duration = Duration::from_millis(5);
 const DESCRIPTIONS: [&str; 3] = ["/v1/cluster", "/v1/admin/node", "/v1/admin/charter"];
 
 /// Holds a request with a token until the node can know whether its key has been removed.
-pub async fn until_informed(node: &Front, request: &Parts) -> Result<(), Problem> {
-    let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.uri.path());
+pub async fn until_informed(node: &Front, request: &Head) -> Result<(), Problem> {
+    let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.path());
     // A probe needs no token, so one that it brings anyway must not hold it up.
-    if only_asks || health::is_probe(request.uri.path()) || token_in(request).is_none() {
+    if only_asks || health::is_probe(request.path()) || token_in(request).is_none() {
         return Ok(());
     }
     let informed = async {
@@ -39,7 +38,7 @@ pub async fn until_informed(node: &Front, request: &Parts) -> Result<(), Problem
 }
 
 /// `None` if the request needs a token and has none.
-pub fn identify(node: &Front, request: &Parts) -> Result<Option<Grant>, Problem> {
+pub fn identify(node: &Front, request: &Head) -> Result<Option<Grant>, Problem> {
     let gate = &node.clients.gate;
     if node.is_open() {
         return Ok(Some(gate.open.here().clone()));
@@ -48,14 +47,13 @@ pub fn identify(node: &Front, request: &Parts) -> Result<Option<Grant>, Problem>
     gate.tokens.here().lock().grant(&node.folder().glance(), token, clock::wall()).map(Some)
 }
 
-fn token_in(request: &Parts) -> Option<&str> {
-    let in_header = request.headers.get(AUTHORIZATION).and_then(|value| {
-        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
+fn token_in(request: &Head) -> Option<&str> {
+    let in_header = request.ascii(Name::Authorization).and_then(|value| {
+        let (scheme, token) = value.split_once(' ')?;
         scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
     });
     // For `EventSource` and `WebSocket`, to which browsers let no header be added.
-    let in_query =
-        || request.uri.query()?.split('&').find_map(|it| it.strip_prefix("access_token="));
+    let in_query = || request.query()?.split('&').find_map(|it| it.strip_prefix("access_token="));
     in_header.or_else(in_query)
 }
 

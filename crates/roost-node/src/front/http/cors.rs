@@ -5,24 +5,20 @@
 
 use std::net::IpAddr;
 
-use http::header::{
-    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_HEADERS,
-    ACCESS_CONTROL_REQUEST_METHOD, HOST, ORIGIN, VARY,
-};
-use http::request::Parts;
 use http::uri::Authority;
-use http::{HeaderName, HeaderValue, Method, StatusCode};
+use http::{Method, StatusCode};
+use smallvec::SmallVec;
 
+use super::head::Head;
 use crate::front::Front;
-use crate::reply::{Problem, Response, response};
+use crate::reply::{Name, Problem, Response, response};
 
 /// The request's origin, if it has one and that is allowed.
-pub fn check(node: &Front, request: &Parts) -> Result<Option<HeaderValue>, Problem> {
-    let Some(value) = request.headers.get(ORIGIN) else { return Ok(None) };
-    let origin = value.to_str().unwrap_or_default();
-    let host = request.uri.authority().map(|authority| authority.as_str());
-    let host = host.or_else(|| request.headers.get(HOST)?.to_str().ok());
+pub fn check(node: &Front, request: &Head) -> Result<Option<Box<[u8]>>, Problem> {
+    let Some(value) = request.headers.get(Name::Origin) else { return Ok(None) };
+    let origin = request.ascii(Name::Origin).unwrap_or_default();
+    let host =
+        request.authority.as_ref().map(Authority::as_str).or_else(|| request.ascii(Name::Host));
     // Anyone can point their own name at this node, and only a token would stop their page.
     let host = host.filter(|host| !node.is_open() || cannot_be_rebound(host));
     let is_ours = origin
@@ -33,7 +29,7 @@ pub fn check(node: &Front, request: &Parts) -> Result<Option<HeaderValue>, Probl
     // A page that one node served may turn to another.
     let is_a_node = || config.addresses.iter().any(|node| node.url.eq_ignore_ascii_case(origin));
     if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
-        return Ok(Some(value.clone()));
+        return Ok(Some(value.into()));
     }
     Err(Problem::new(403, "origin_refused", "the page's origin is not in cors_origins"))
 }
@@ -46,28 +42,29 @@ fn cannot_be_rebound(authority: &str) -> bool {
 }
 
 /// The answer, if the request is a browser asking what it may send.
-pub fn preflight(request: &Parts) -> Option<Response> {
+pub fn preflight(request: &Head) -> Option<Response> {
     if request.method != Method::OPTIONS {
         return None;
     }
-    let method = request.headers.get(ACCESS_CONTROL_REQUEST_METHOD)?;
-    let mut answer = response("text/plain", "");
-    *answer.status_mut() = StatusCode::NO_CONTENT;
-    let headers = answer.headers_mut();
-    headers.insert(ACCESS_CONTROL_ALLOW_METHODS, method.clone());
-    if let Some(wanted) = request.headers.get(ACCESS_CONTROL_REQUEST_HEADERS) {
-        headers.insert(ACCESS_CONTROL_ALLOW_HEADERS, wanted.clone());
+    let method = request.headers.get(Name::RequestMethod)?;
+    let mut answer = Response { status: StatusCode::NO_CONTENT, ..response("text/plain", "") };
+    answer.headers.add(Name::AllowMethods, method);
+    if let Some(wanted) = request.headers.get(Name::RequestHeaders) {
+        answer.headers.add(Name::AllowHeaders, wanted);
     }
-    headers.insert(ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("7200"));
+    answer.headers.add(Name::MaxAge, "7200");
     Some(answer)
 }
 
 /// Lets the page read the response with all its headers, unless an edge handler has chosen which.
-pub fn allow(origin: HeaderValue, response: &mut Response) {
-    let headers = response.headers_mut();
-    let names = Vec::from_iter(headers.keys().map(HeaderName::as_str)).join(", ");
-    let names = HeaderValue::try_from(names).expect("the names of headers are plain words");
-    headers.entry(ACCESS_CONTROL_EXPOSE_HEADERS).or_insert(names);
-    headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    headers.append(VARY, HeaderValue::from_static("origin"));
+pub fn allow(origin: &[u8], Response { headers, .. }: &mut Response) {
+    if !headers.has(Name::ExposeHeaders) {
+        let mut names = SmallVec::<[_; 8]>::from_iter(headers.iter().map(|it| it.name));
+        names.dedup();
+        let list = names.join(&b", "[..]);
+        drop(names);
+        headers.add(Name::ExposeHeaders, list);
+    }
+    headers.set(Name::AllowOrigin, origin);
+    headers.add(Name::Vary, "origin");
 }

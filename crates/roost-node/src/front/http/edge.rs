@@ -10,7 +10,6 @@ use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use http::header::{CONTENT_LENGTH, HOST};
 use http::{Method, StatusCode};
-use http_body_util::{Either, Full};
 use parking_lot::Mutex;
 use roost_config::DEFAULT_TENANT;
 use roost_core::ids::{ObjectKey, Version};
@@ -27,7 +26,7 @@ use super::on_behalf::OnBehalf;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call, objects, stamps};
+use super::{access, call, stamps};
 use crate::control::secrets;
 use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
 use crate::exec::crash::Witnessed;
@@ -36,7 +35,7 @@ use crate::exec::tenant::Unfinished;
 use crate::front::Front;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place, call_log};
-use crate::reply::{Problem, Response};
+use crate::reply::{Name, Problem, Response};
 
 pub const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 /// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
@@ -52,7 +51,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     if !node.exec.build.is_admitted() {
         return Err(call::build_pending());
     }
-    let (method, path) = (&exchange.head.method, exchange.head.uri.path());
+    let (method, path) = (&exchange.head.method, exchange.head.path());
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
     access::require_open(&node, tenant)?;
     let app = node.exec.app_of_route(tenant, method, path);
@@ -78,10 +77,10 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         exchange.account().admit_write()?;
     }
     let body = if is_admitted { exchange.raw_body(MAX_BODY_BYTES).await? } else { Bytes::new() };
-    let stamp = if is_admitted { stamps::stamp_in(&exchange.head.headers)? } else { None };
+    let stamp = if is_admitted { stamps::stamp_in(&exchange.head)? } else { None };
     if is_admitted {
         stamps::require_fresh(&node, identity.as_ref(), stamp)?;
-        call::wants_snapshot(objects::text(&exchange.head.headers, &objects::READ)?)?;
+        call::wants_snapshot(exchange.head.text(Name::Read)?)?;
     }
     let _busy = exchange.place.busy();
     let handlers = &node.clients.handlers;
@@ -158,7 +157,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     if !(omits_body && response.body().is_empty()) {
         response.headers_mut().remove(CONTENT_LENGTH);
     }
-    Ok(response.map(|body| Either::Left(Full::new(body))))
+    Ok(response.into())
 }
 
 /// Tells the handler the same of its client's URL, whichever protocol has brought the request.

@@ -15,8 +15,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::stream::{self, Stream, StreamExt};
-use http::header::USER_AGENT;
-use http::{HeaderMap, HeaderValue};
 use roost_core::ids::{ObjectKey, Version};
 use roost_sdk::runtime::Call;
 use tokio::sync::watch;
@@ -30,22 +28,21 @@ use crate::front::client::Place;
 use crate::front::client::connections::Offered;
 use crate::front::client::token::Grant;
 use crate::front::watch::{Look, News, REPORT_EVERY};
-use crate::reply::{Problem, Response};
+use crate::reply::{Headers, Name, Problem, Response};
 use crate::{clock, reply};
 
 /// Keeps proxies from closing a quiet stream, and shows the kernel a client that has vanished.
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(15);
 const CONTENT_TYPE: &str = "text/event-stream";
 
-pub fn are_wanted(headers: &HeaderMap) -> bool {
+pub fn are_wanted(headers: &Headers) -> bool {
     accept::wanted(headers) != Wanted::OneAnswer
 }
 
 /// Browsers send `Sec-Fetch-Dest` only over HTTPS and to their own machine.
-pub fn are_wanted_by_a_browser(headers: &HeaderMap) -> bool {
-    let is_mozilla =
-        headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"Mozilla/"));
-    are_wanted(headers) && (headers.contains_key("sec-fetch-dest") || is_mozilla)
+pub fn are_wanted_by_a_browser(headers: &Headers) -> bool {
+    let is_mozilla = headers.get(Name::UserAgent).is_some_and(|it| it.starts_with(b"Mozilla/"));
+    are_wanted(headers) && (headers.has(Name::FetchDest) || is_mozilla)
 }
 
 /// A retryable refusal, as a stream that ends at once. `EventSource` then asks again by itself.
@@ -97,17 +94,17 @@ pub async fn watch(
     let events = stream::iter(first).chain(stream::unfold(events, Events::next).flatten());
     let events = on_offer(Box::pin(events), reader);
     let mut response = reply::keep_until_sent(reply::stream(CONTENT_TYPE, events.map(Ok)), busy);
-    let headers = response.headers_mut();
+    let headers = &mut response.headers;
     // By default nginx holds a response back until it has a buffer's worth.
-    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    headers.add_spelled("x-accel-buffering", "no");
     if has_heartbeats {
-        headers.insert("roost-heartbeats", HeaderValue::from_static("on"));
+        headers.add_spelled("roost-heartbeats", "on");
     }
     if needs_renewal {
-        headers.insert("roost-renewals", HeaderValue::from_static("on"));
+        headers.add_spelled("roost-renewals", "on");
     }
     if is_stalled {
-        headers.insert("roost-watch", HeaderValue::from_static("stalled"));
+        headers.add_spelled("roost-watch", "stalled");
     }
     Ok(response)
 }

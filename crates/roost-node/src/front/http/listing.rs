@@ -13,14 +13,14 @@ use crate::reply::{Problem, Response, json};
 const DEFAULT_LIMIT: usize = 1000;
 
 pub fn is_asked_for(path: &str) -> bool {
-    !path[CALLS.len()..].contains('/')
+    !path.bytes().skip(CALLS.len()).any(|byte| byte == b'/')
 }
 
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
-    let (node, uri, tenant) = (&exchange.node, &exchange.head.uri, &grant.identity.tenant);
+    let (node, head, tenant) = (&exchange.node, &exchange.head, &grant.identity.tenant);
     access::require_open(node, tenant)?;
-    let class = percent_decode_str(&uri.path()[CALLS.len()..]).decode_utf8_lossy();
+    let class = percent_decode_str(&head.path()[CALLS.len()..]).decode_utf8_lossy();
     call::object_key(node, tenant, &class, "any")?;
     exchange.require(Method::GET)?;
     access::require_server(&grant.identity)?;
@@ -31,7 +31,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         after: None,
         limit: DEFAULT_LIMIT,
     };
-    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or("").as_bytes()) {
+    for (name, value) in form_urlencoded::parse(head.query().unwrap_or("").as_bytes()) {
         match &*name {
             "prefix" => query.prefix = value.into(),
             "after" => query.after = (!value.is_empty()).then(|| value.into()),

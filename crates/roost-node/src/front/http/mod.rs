@@ -15,6 +15,7 @@ mod events;
 mod greeted;
 mod half_close;
 mod handshakes;
+mod head;
 mod health;
 mod http2;
 mod intake;

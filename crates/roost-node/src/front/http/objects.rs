@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::Method;
 use percent_encoding::percent_decode_str;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Operation, Placement, Request};
@@ -15,26 +15,19 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use super::call::{self, Ended};
+use super::head::Head;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, events, placing, repeats, stamps, watching};
 use crate::front::Front;
 use crate::front::client::call_log;
 use crate::front::client::token::Grant;
-use crate::reply::{Problem, Response, content, parse, response, write_success};
+use crate::reply::headers::is_valid_value;
+use crate::reply::{Name, Problem, Response, content, parse, response, write_success};
 
 pub const CALLS: &str = "/v1/objects/";
 pub const PLACEMENTS: &str = "/v1/placement/";
 pub const INSPECTIONS: &str = "/v1/admin/objects/";
-
-pub static KEY: HeaderName = HeaderName::from_static("idempotency-key");
-pub static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
-pub static READ: HeaderName = HeaderName::from_static("roost-read");
-pub static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
-pub static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
-static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
-static OWNER: HeaderName = HeaderName::from_static("roost-owner");
-static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -53,11 +46,14 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
         && events::are_wanted(&exchange.head.headers);
-    if matches!(exchange.head.method, Method::GET | Method::HEAD | Method::QUERY) {
+    if matches!(exchange.head.method, Method::GET | Method::HEAD | Method::QUERY)
+        && exchange.head.headers.has(Name::Key)
+    {
         // No send of it can have written.
-        exchange.head.headers.remove(&KEY).and_then(|_| exchange.head.headers.remove(&SEQUENCE));
+        exchange.head.headers.remove(Name::Key);
+        exchange.head.headers.remove(Name::Sequence);
     }
-    let (is_keyed, caller) = (exchange.head.headers.contains_key(&KEY), &grant.identity.caller);
+    let (is_keyed, caller) = (exchange.head.headers.has(Name::Key), &grant.identity.caller);
     let known = match call::is_read_only(&exchange.node, &object, &method) {
         Err(problem) if is_keyed && repeats::may_recall_past(&problem, caller) => None,
         read_only => Some(read_only?),
@@ -73,7 +69,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
             exchange.may_overdraw = !read_only;
             arguments(exchange.body(MAX_BODY_BYTES).await?)?
         }
-        Method::GET | Method::HEAD if read_only => match exchange.head.uri.query() {
+        Method::GET | Method::HEAD if read_only => match exchange.head.query() {
             Some(query) => exchange.node.exec.app_of(&object).arguments_from_query(
                 object.class(),
                 &method,
@@ -89,13 +85,13 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     // A read stays one, even if a deploy has made its method write while the body came.
     let read_only = call::admit(&exchange.node, &object, &call, caller, is_keyed)? || read_only;
 
-    let headers = &exchange.head.headers;
-    let min_version = min_version(headers)?;
+    let head = &exchange.head;
+    let min_version = min_version(head)?;
     if is_watch {
-        let after = watching::floor(number(headers, &LAST_EVENT_ID)?.map(Version), min_version);
+        let after = watching::floor(head.number(Name::LastEventId)?.map(Version), min_version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }
-    let snapshot = call::wants_snapshot(text(headers, &READ)?)?.then_some(min_version);
+    let snapshot = call::wants_snapshot(head.text(Name::Read)?)?.then_some(min_version);
     send(exchange, &grant, object, call::operation(call, read_only, snapshot))?.await
 }
 
@@ -129,7 +125,7 @@ pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
     let order =
         request_of(exchange, &grant, object, Operation::Place(Placement { site, pin, confine }))?;
     // It is in the query, where a node of release 0.4.0 passes over it.
-    let query = exchange.head.uri.query().unwrap_or_default();
+    let query = exchange.head.query().unwrap_or_default();
     let accepts_old_bytes = query.split('&').any(|it| it == "accept=old-bytes");
     let ended =
         Box::pin(placing::carry_out(&exchange.node, &exchange.place, order, accepts_old_bytes))
@@ -154,10 +150,13 @@ fn target(
     prefix: &str,
 ) -> Result<(ObjectKey, Option<String>), Problem> {
     fn decode(part: &str) -> Result<Cow<'_, str>, Problem> {
+        if !part.bytes().any(|byte| byte == b'%') {
+            return Ok(part.into());
+        }
         percent_decode_str(part).decode_utf8().map_err(|why| Problem::new(400, "bad_path", why))
     }
 
-    let mut parts = exchange.head.uri.path()[prefix.len()..].split('/');
+    let mut parts = exchange.head.path()[prefix.len()..].split(['/']);
     let [Some(class), Some(id), method, None] = std::array::from_fn(|_| parts.next()) else {
         return Err(Problem::not_found());
     };
@@ -173,21 +172,13 @@ fn arguments(body: Bytes) -> Result<Bytes, Problem> {
     if content(&body).is_empty() {
         return Ok(NO_ARGUMENTS);
     }
-    Ok(body.slice_ref(parse::<&RawValue>(&body)?.get().as_bytes()))
+    let json = parse::<&RawValue>(&body)?.get().as_bytes();
+    // To share the body's memory takes an allocation.
+    Ok(if json.len() == body.len() { body } else { body.slice_ref(json) })
 }
 
-pub fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {
-    let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
-    text.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not UTF-8")))
-}
-
-pub fn number(headers: &HeaderMap, name: &HeaderName) -> Result<Option<u64>, Problem> {
-    let number = text(headers, name)?.map(str::parse).transpose();
-    number.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not a whole number")))
-}
-
-fn min_version(headers: &HeaderMap) -> Result<Version, Problem> {
-    Ok(Version(number(headers, &MIN_VERSION)?.unwrap_or(0)))
+fn min_version(head: &Head) -> Result<Version, Problem> {
+    Ok(Version(head.number(Name::MinVersion)?.unwrap_or(0)))
 }
 
 fn site_named(node: &Front, name: &str) -> Result<SiteId, Problem> {
@@ -213,16 +204,15 @@ fn request_of(
     operation: Operation,
 ) -> Result<Request, Problem> {
     let Exchange { node, place, head, .. } = exchange;
-    let key = text(&head.headers, &KEY)?.map(String::from);
-    let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
-    let birth_site =
-        text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
+    let key = head.text(Name::Key)?.map(String::from);
+    let key = call::idempotency_key(key, head.number(Name::Sequence)?)?;
+    let birth_site = head.text(Name::BirthSite)?.map(|name| birth_site(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
     if wrote {
         exchange.account().admit_write()?;
     }
     let trace = call_log::trace_in(&head.headers).map(Box::new);
-    let stamp = stamps::stamp_in(&head.headers);
+    let stamp = stamps::stamp_in(head);
     let client_stamp = stamp.as_ref().ok().copied().flatten();
     let sent = match wrote {
         true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
@@ -237,36 +227,38 @@ fn send<'a>(
     object: ObjectKey,
     operation: Operation,
 ) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
-    let min_version =
-        if operation.writes() { Version(0) } else { min_version(&exchange.head.headers)? };
+    let min_version = if operation.writes() { Version(0) } else { min_version(&exchange.head)? };
     let request = request_of(exchange, grant, object, operation)?;
     let sent = call::send(&exchange.node, Some(&exchange.place), request)?;
     // Freed while it is in the cache, its memory serves the next request. After the wait it is not.
-    (exchange.head.headers, exchange.head.uri) = Default::default();
+    exchange.head.forget();
     let node = &exchange.node;
     Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version)))))
 }
 
 fn reply(node: &Front, ended: Ended) -> Response {
     let (timing, owner) = (server_timing(&ended), ended.owner);
-    let body = ended.result.map(|(result, version)| {
-        let mut body = Vec::with_capacity(result.len() + 48);
-        body.push(b'{');
-        write_success(&mut body, &result, version);
-        body.push(b'}');
-        body
-    });
-    let mut reply = body.map_or_else(Response::from, |body| response("application/json", body));
-    let name_of = |site| HeaderValue::from_str(&node.folder().glance().map.site(site).name);
-    if let Some(Ok(owner)) = owner.map(name_of) {
-        reply.headers_mut().insert(&OWNER, owner);
+    let mut reply = match ended.result {
+        Ok((result, version)) => {
+            let mut body = Vec::with_capacity(result.len() + 48);
+            body.push(b'{');
+            write_success(&mut body, &result, version);
+            body.push(b'}');
+            response("application/json", body)
+        }
+        Err(problem) => problem.into(),
+    };
+    let map = &node.folder().glance().map;
+    let owner = owner.map(|site| &map.site(site).name);
+    if let Some(owner) = owner.filter(|name| is_valid_value(name.as_bytes())) {
+        reply.headers.add(Name::Owner, owner);
     }
-    reply.headers_mut().insert(&SERVER_TIMING, timing);
+    reply.headers.set_changing(Name::ServerTiming, timing);
     reply
 }
 
 /// `route` is all that the owner does not account for: links, hops and retries.
-fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
+fn server_timing(Ended { timing, took, .. }: &Ended) -> SmallVec<[u8; 96]> {
     let route = took.saturating_sub(timing.queue + timing.turn + timing.commit + timing.wait);
     let parts: [(&str, Duration); 5] = [
         ("route;dur=", route),
@@ -275,7 +267,7 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         (", commit;dur=", timing.commit),
         (", wait;dur=", timing.wait),
     ];
-    let mut value = SmallVec::<[u8; 96]>::new();
+    let mut value = SmallVec::new();
     for (name, span) in parts.into_iter().take(if timing.wait.is_zero() { 4 } else { 5 }) {
         let mut digits = itoa::Buffer::new();
         value.extend_from_slice(name.as_bytes());
@@ -284,8 +276,5 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         // Formatted with a leading 1, which is cut off, to pad the fraction with zeros.
         value.extend_from_slice(&digits.format(1000 + span.subsec_micros() % 1000).as_bytes()[1..]);
     }
-    let mut value = HeaderValue::from_bytes(&value).expect("letters and digits");
-    // It never repeats, so in HTTP/2's table of headers it would only push out those that do.
-    value.set_sensitive(true);
     value
 }

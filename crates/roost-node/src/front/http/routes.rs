@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::request::Parts;
 use http::{Method, Request, StatusCode, Version};
-use http_body_util::{Either, Full};
+use http_body_util::Either;
 use hyper::body::Body;
 use roost_sdk::edge::EarlierSends;
 use serde_json::json as object;
 
+use super::head::{self, Head};
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
     access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
@@ -21,10 +21,9 @@ use crate::front::{Front, metrics};
 use crate::hub::budget::attach;
 use crate::net::faults::Faults;
 use crate::net::{LinkEvent, link};
-use crate::reply::{Methods, Problem, Response, json, parse, response};
+use crate::reply::{Methods, Name, Problem, Response, json, parse, response, whole};
 use crate::{admin, reply};
 
-pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// The largest is a batch of an import, which ends with the record that fills it.
 const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
 
@@ -32,7 +31,7 @@ const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
 pub struct Exchange {
     pub node: Front,
     pub place: Place,
-    pub head: Parts,
+    pub head: Head,
     upload: Upload,
     /// Once its token has been checked.
     grant: Option<Grant>,
@@ -46,8 +45,8 @@ pub struct Exchange {
 
 impl Exchange {
     pub async fn body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
-        if !self.upload.is_over() {
-            roost_sdk::edge::require_unencoded(&self.head.headers)?;
+        if !self.upload.is_over() && self.head.headers.has(Name::ContentEncoding) {
+            roost_sdk::edge::require_unencoded(&self.head.headers.map_of(Name::ContentEncoding))?;
         }
         self.raw_body(max_bytes).await
     }
@@ -73,7 +72,7 @@ impl Exchange {
     pub fn visitor(&self) -> Visitor {
         let (config, peer) = (self.node.folder().glance(), self.place.address());
         let proxies = config.settings.trusted_proxies(&self.node.folder().settings);
-        let client = proxies.client_behind(peer, &self.head.headers);
+        let client = proxies.client_behind(peer, &self.head.headers.map_of(Name::ForwardedFor));
         self.visitor.as_deref().cloned().unwrap_or_else(|| Visitor {
             origin: self.place.origin(client),
             place: self.place.clone(),
@@ -82,29 +81,24 @@ impl Exchange {
     }
 
     /// Counts a large answer against the caller while it waits to be read.
-    fn hold(&self, response: Response) -> Result<Response, Problem> {
-        if response.body().size_hint().lower() <= SMALL_BODY_BYTES as u64 {
-            return Ok(response);
-        }
-        let (head, body) = response.into_parts();
-        let body = match body {
-            Either::Left(whole) => Either::Left(Full::new(match whole.into_inner() {
+    fn hold(&self, response: &mut Response) -> Result<(), Problem> {
+        let is_large = response.body.size_hint().lower() > SMALL_BODY_BYTES as u64;
+        if is_large && let Either::Left(body) = &mut response.body {
+            response.body = whole(match std::mem::take(body).into_inner() {
                 Some(own) if own.is_unique() => {
                     self.account().hold_answer(own, self.may_overdraw)?
                 }
                 // Such as a file in the binary, which costs no more for this caller.
                 shared => shared.unwrap_or_default(),
-            })),
-            stream => stream,
-        };
-        Ok(Response::from_parts(head, body))
+            });
+        }
+        Ok(())
     }
 
     /// Takes the whole request, for a handler that knows nothing of connections.
     pub fn take_request(&mut self, body: Bytes) -> Request<Bytes> {
         self.visitor = self.grant.is_none().then(|| self.visitor().into());
-        let head = std::mem::replace(&mut self.head, Request::new(()).into_parts().0);
-        Request::from_parts(head, body)
+        std::mem::take(&mut self.head).to_request(body)
     }
 
     /// `None` if the request needs a token and has none.
@@ -131,9 +125,9 @@ impl Exchange {
     }
 
     fn refuse(&self, problem: Problem) -> Response {
-        let Parts { method, uri, headers, .. } = &self.head;
+        let Head { method, headers, .. } = &self.head;
         // Only a watch's refusal may be a 200, which any other caller would take for success.
-        let is_watch = method == Method::GET && uri.path().starts_with(objects::CALLS);
+        let is_watch = method == Method::GET && self.head.path().starts_with(objects::CALLS);
         if problem.retryable && is_watch && events::are_wanted_by_a_browser(headers) {
             return events::come_back_later(&problem);
         }
@@ -146,18 +140,19 @@ impl Exchange {
 pub fn respond(
     node: Front,
     place: Place,
-    mut head: Parts,
+    mut head: Head,
     upload: Upload,
 ) -> impl Future<Output = Response> {
     let restored =
         query_headers::restore(&mut head).and_then(|()| sent_path::check(&head)).map_err(Box::new);
-    let is_probe = health::is_probe(head.uri.path());
-    let is_api = head.uri.path().starts_with("/v1/");
+    let is_probe = health::is_probe(head.path());
+    let is_api = head.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
     let may_overdraw = !head.method.is_safe();
+    let is_keyed = head.headers.has(Name::Key);
     let earlier_sends = match is_api {
-        true => EarlierSends::of_call(&head.method, &head.headers),
-        false => EarlierSends::of_route(&head.method, &head.headers),
+        true => EarlierSends::of_call(&head.method, is_keyed),
+        false => EarlierSends::of_route(&head.method, is_keyed),
     };
     let mut exchange = Exchange {
         node,
@@ -176,27 +171,30 @@ pub fn respond(
                     Ok(()) => route(&mut exchange).await,
                     Err(problem) => Err(*problem),
                 };
-                let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
-                (origin, exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it)))
+                (origin, routed.unwrap_or_else(|problem| exchange.refuse(problem)))
             }
             Err(refusal) => (None, exchange.refuse(refusal)),
         };
+        if let Err(problem) = exchange.hold(&mut response) {
+            response = exchange.refuse(problem);
+        }
         if !is_probe {
-            exchange.node.metrics.count_response(response.status().as_u16());
+            exchange.node.metrics.count_response(response.status.as_u16());
         }
         stamps::tell_time(&exchange.node, &mut response);
         reply::forbid_caching_by_default(&mut response);
         if let Some(origin) = origin {
-            cors::allow(origin, &mut response);
+            cors::allow(&origin, &mut response);
         }
-        match response.status() {
+        match response.status {
             // These have no content, and an HTTP/2 client takes any for an error.
             StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED => {
-                response.map(|_| Either::Left(Full::default()))
+                response.body = whole("");
             }
-            _ if is_head => reply::without_body(response),
-            _ => response,
+            _ if is_head => reply::drop_body(&mut response),
+            _ => {}
         }
+        response
     }
 }
 
@@ -204,15 +202,12 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
     if !exchange.node.net.is_informed() {
         Box::pin(access::until_informed(&exchange.node, &exchange.head)).await?;
     }
-    // hyper checks an HTTP/1.1 head only while it is incomplete.
-    let fields =
-        exchange.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
-    if fields.sum::<usize>() > MAX_HEAD_BYTES {
-        Err(head_too_large())
+    if exchange.head.is_too_large {
+        Err(head::too_large())
     } else if let Some(answer) = cors::preflight(&exchange.head) {
         Ok(answer)
-    } else if exchange.head.uri.path().starts_with(objects::CALLS) {
-        if listing::is_asked_for(exchange.head.uri.path()) {
+    } else if exchange.head.path().starts_with(objects::CALLS) {
+        if listing::is_asked_for(exchange.head.path()) {
             return Box::pin(listing::serve(exchange)).await;
         }
         objects::call(exchange).await
@@ -222,22 +217,18 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
 }
 
-pub fn head_too_large() -> Problem {
-    Problem::new(431, "too_large", format!("headers have at most {MAX_HEAD_BYTES} bytes"))
-}
-
 async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
-    let (node, uri) = (&exchange.node.clone(), exchange.head.uri.clone());
+    let (node, path) = (&exchange.node.clone(), exchange.head.path().to_owned());
     // A request without a body is whole, so the node owes it an answer.
     let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
-    match uri.path() {
+    match path.as_str() {
         "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
         "/readyz" => answer_balancer(exchange).await,
         "/metrics" => Ok(scrape(exchange).await),
         "/v1/socket" => socket::open(exchange),
         "/v1/time" => {
             exchange.require(Method::GET)?;
-            stamps::check(node, &exchange.head.headers)
+            stamps::check(node, &exchange.head)
         }
         "/v1/ids" => {
             exchange.admit().and_then(|_| exchange.require(Method::POST))?;

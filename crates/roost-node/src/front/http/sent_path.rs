@@ -6,23 +6,19 @@
 //! The proxy may drop that header too, and a node of 0.3.0 would take a read's new parameter for an
 //! argument. So a read whose path has an escaped slash says so by the spacing of its arguments.
 
-use http::request::Parts;
-use http::{HeaderName, HeaderValue};
 use percent_encoding::percent_decode;
 
-use crate::reply::Problem;
-
-pub static PATH: HeaderName = HeaderName::from_static("roost-path");
+use super::head::Head;
+use crate::reply::{Name, Problem};
 
 const READ_WITH_SLASH: &str = "roost-args=%20%09%20";
 
-pub fn check(head: &Parts) -> Result<(), Problem> {
-    let arrived = head.uri.path();
-    let is_as_sent =
-        |sent: &HeaderValue| segments(sent.as_bytes()).eq(segments(arrived.as_bytes()));
-    let has_lost_slash = head.uri.query().is_some_and(|it| it.starts_with(READ_WITH_SLASH))
+pub fn check(head: &Head) -> Result<(), Problem> {
+    let arrived = head.path();
+    let is_as_sent = |sent| segments(sent).eq(segments(arrived.as_bytes()));
+    let has_lost_slash = head.query().is_some_and(|it| it.starts_with(READ_WITH_SLASH))
         && !segments(arrived.as_bytes()).any(|it| it.contains(&b'/'));
-    if head.headers.get(&PATH).is_none_or(is_as_sent) && !has_lost_slash {
+    if head.headers.get(Name::SentPath).is_none_or(is_as_sent) && !has_lost_slash {
         return Ok(());
     }
     let detail = "a proxy has changed the path, which now names something else: have it pass paths on \

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 
 use futures_util::FutureExt;
-use http::Request;
+use http::{Request, Response};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::greeted::Greeted;
 use super::half_close::{HalfClosable, Progress, Stage};
-use super::routes::MAX_HEAD_BYTES;
+use super::head::MAX_HEAD_BYTES;
 use super::upload::Upload;
 use super::{http2, routes};
 use crate::front::Front;
@@ -56,9 +56,14 @@ async fn serve_http1(
     let io = HalfClosable::new(io, progress.clone());
     let service = service_fn(move |request: Request<_>| {
         let ((head, body), progress) = (request.into_parts(), progress.clone());
-        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body, &progress))
-            .inspect(move |_| progress.set(Stage::Sending))
-            .map(Ok::<_, Infallible>)
+        routes::respond(
+            node.clone(),
+            place.clone(),
+            head.into(),
+            Upload::over_http1(body, &progress),
+        )
+        .inspect(move |_| progress.set(Stage::Sending))
+        .map(|response| Ok::<Response<_>, Infallible>(response.into()))
     });
     let mut http1 = http1::Builder::new();
     // Vectored writes send a large update from the one buffer that all its watchers share.

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use http::{Method, Request};
-use hyper::upgrade::{OnUpgrade, Upgraded};
+use http::Method;
+use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
@@ -44,7 +44,7 @@ use crate::clock;
 use crate::front::Front;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place};
-use crate::reply::{Problem, Response, parse, response, write_success};
+use crate::reply::{Problem, Response, parse, write_success};
 
 /// How many frames are handled between two writes, at most.
 const FRAMES_PER_WRITE: usize = 128;
@@ -52,16 +52,15 @@ const FRAMES_PER_WRITE: usize = 128;
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
     exchange.require(Method::GET)?;
-    let request = Request::from_parts(exchange.head.clone(), ());
-    let accepted = create_response_with_body(&request, || response("text/plain", "").into_body());
+    let accepted = create_response_with_body(&exchange.head.to_request(()), Bytes::new);
     let accepted = accepted.map_err(|why| Problem::new(400, "not_a_websocket", why))?;
-    let upgrade = exchange.head.extensions.remove::<OnUpgrade>();
+    let upgrade = exchange.head.upgrade.take();
     let upgrade =
         upgrade.ok_or_else(|| Problem::new(400, "not_a_websocket", "it needs HTTP/1.1"))?;
     let (node, place) = (exchange.node.clone(), exchange.place.clone());
     let account = exchange.account();
     // Not in each watch's frame, since an earlier release refuses members that it does not know.
-    let query = exchange.head.uri.query().unwrap_or_default();
+    let query = exchange.head.query().unwrap_or_default();
     let takes_differences = query.split('&').any(|it| it == "differences=on");
     let conversation = async move {
         let io = Meter::new(TokioIo::new(upgrade.await.ok()?), account.open_charge());
@@ -92,7 +91,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
     };
     tokio::spawn(conversation);
-    Ok(accepted)
+    Ok(accepted.into())
 }
 
 async fn socket_over(io: Meter<TokioIo<Upgraded>>) -> Socket {

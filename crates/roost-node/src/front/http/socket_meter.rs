@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 
-use super::routes::MAX_HEAD_BYTES;
+use super::head::MAX_HEAD_BYTES;
 use super::upload::ARRIVES_WITHIN;
 use crate::front::client::Charge;
 

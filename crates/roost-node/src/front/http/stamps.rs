@@ -2,46 +2,38 @@
 
 use std::sync::Arc;
 
-use http::{HeaderMap, HeaderName, HeaderValue};
 use roost_core::request::{self, SendTime, is_fresh};
 use roost_core::time::{Era, Timestamp};
 
 use super::access;
-use super::objects::number;
+use super::head::Head;
 use crate::front::Front;
 use crate::front::client::Place;
 use crate::front::client::token::Identity;
-use crate::reply::{Problem, Response, response};
-
-static TIME: HeaderName = HeaderName::from_static("roost-time");
-static TIMED: HeaderName = HeaderName::from_static("roost-timed");
-pub static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
+use crate::reply::{Name, Problem, Response, response};
 
 /// From a client or a node that has yet to learn the time.
 const UNKNOWN: Timestamp = Timestamp(0);
 
-pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
-    Ok(number(headers, &STAMP)?.map(Timestamp))
+pub fn stamp_in(head: &Head) -> Result<Option<Timestamp>, Problem> {
+    Ok(head.number(Name::Stamp)?.map(Timestamp))
 }
 
 /// Even a node that has no time sends the header, by which clients know a node's answer.
 pub fn tell_time(node: &Front, response: &mut Response) {
     let time = node.clients.time.told().unwrap_or(UNKNOWN);
-    let mut value = HeaderValue::from_str(itoa::Buffer::new().format(time.0)).expect("digits");
-    // This keeps it out of HTTP/2's table of headers, which would fill with times.
-    value.set_sensitive(true);
-    response.headers_mut().insert(&TIME, value);
+    response.headers.set_changing(Name::Time, itoa::Buffer::new().format(time.0));
     // A client that gets a route's answer with no time asks for an error, to learn whether it may have
     // been from a node of release 0.4.0.
-    if response.status().is_client_error() && node.map().wire_8_in_force() {
-        response.headers_mut().insert(&TIMED, HeaderValue::from_static("routes"));
+    if response.status.is_client_error() && node.map().wire_8_in_force() {
+        response.headers.set(Name::Timed, "routes");
     }
 }
 
 /// Refuses a stamp as a write's would be, so that a client need not send a large body to learn the time.
-pub fn check(node: &Front, headers: &HeaderMap) -> Result<Response, Problem> {
+pub fn check(node: &Front, head: &Head) -> Result<Response, Problem> {
     if let Some(now) = node.clients.time.stamp() {
-        judge(stamp_in(headers)?, now)?;
+        judge(stamp_in(head)?, now)?;
     }
     Ok(response("application/json", "{}"))
 }

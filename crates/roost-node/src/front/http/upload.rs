@@ -87,6 +87,9 @@ async fn collect(
         }
         if bytes.len() + chunk.len() > SMALL_BODY_BYTES {
             charge.get_or_insert_with(|| account.open_charge()).grow_towards(chunk.len(), size)?;
+        } else if bytes.is_empty() && body.is_end_stream() && matches!(body, Either::Right(_)) {
+            // It is all of the body. One of hyper's would keep the connection's whole buffer.
+            return Ok(frame.into_data().unwrap_or_default());
         }
         bytes.extend_from_slice(chunk);
     }

@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 
 use self::open_streams::OpenStreams;
-use super::routes::MAX_HEAD_BYTES;
+use super::head::MAX_HEAD_BYTES;
 use crate::front::Front;
 use crate::front::client::Place;
 

@@ -14,8 +14,8 @@ use super::woken::Woken;
 use crate::front::Front;
 use crate::front::client::Place;
 use crate::front::http::arriving::Arriving;
-use crate::front::http::routes;
 use crate::front::http::upload::Upload;
+use crate::front::http::{head, routes};
 
 /// An idle connection keeps room for no more streams than this.
 const KEPT_ROOM: usize = 256;
@@ -77,7 +77,7 @@ impl OpenStreams {
         let admitted = connections.admit_stream(&self.place).ok_or(Reason::CANCEL)?;
         let waker = self.woken.waker_of(id);
         if self.head.is_too_large() {
-            let refusal = ready(routes::head_too_large().into()).boxed();
+            let refusal = ready(head::too_large().into()).boxed();
             let body = has_body.then(|| Arriving::new(None));
             return Ok(Stream::new(refusal, body, waker, admitted));
         }

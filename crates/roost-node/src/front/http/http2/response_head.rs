@@ -1,36 +1,33 @@
 //! Queues the head of a response, with the headers that HTTP/2 wants and without those that it forbids.
 
-use http::header::{CONNECTION, CONTENT_LENGTH, DATE};
-use http::{HeaderMap, HeaderName};
 use hyper::body::Body;
 use roost_http2::{Fields, Session, StreamId, Streams};
 
 use super::date;
-use crate::reply::Response;
+use crate::reply::headers::Header;
+use crate::reply::{Headers, Name, Response};
 
 pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Response) {
-    let (status, headers, body) = (response.status(), response.headers(), response.body());
+    let Response { status, headers, body } = response;
     let (date, mut digits) = (date::now(), itoa::Buffer::new());
-    let (mut has_date, mut has_length) = (false, false);
-    let names_others = headers.contains_key(CONNECTION);
     let mut fields = Fields::default();
     fields.add(":status", status.as_str().as_bytes());
-    for (name, value) in headers {
-        if is_about_the_connection(name) || names_others && is_named_by_connection(headers, name) {
+    for Header { name, value, is_unindexed, .. } in headers.iter() {
+        if is_about_the_connection(name) || is_named_by_connection(headers, name) {
             continue;
         }
-        has_date |= name == DATE;
-        has_length |= name == CONTENT_LENGTH;
-        match value.is_sensitive() {
-            true => fields.add_unindexed(name.as_str(), value.as_bytes()),
-            false => fields.add(name.as_str(), value.as_bytes()),
-        }
+        if is_unindexed { fields.add_unindexed(name, value) } else { fields.add(name, value) }
     }
-    if !has_date {
+    let is_sent = |name: Name| {
+        headers.has(name) && !is_named_by_connection(headers, name.as_str().as_bytes())
+    };
+    if !is_sent(Name::Date) {
         fields.add("date", &date);
     }
     let has_body = !body.is_end_stream();
-    if let Some(length) = body.size_hint().exact().filter(|_| has_body && !has_length) {
+    if let Some(length) =
+        body.size_hint().exact().filter(|_| has_body && !is_sent(Name::ContentLength))
+    {
         fields.add("content-length", digits.format(length).as_bytes());
     }
     session.respond(stream, &fields, has_body);
@@ -43,14 +40,21 @@ pub fn send_continue(session: &mut Session<impl Streams>, stream: StreamId) {
 }
 
 /// HTTP/2 forbids these. An edge handler may pass them on from a server of HTTP/1.1.
-pub fn is_about_the_connection(name: &HeaderName) -> bool {
+pub fn is_about_the_connection(name: &[u8]) -> bool {
     matches!(
-        name.as_str(),
-        "connection" | "keep-alive" | "proxy-connection" | "te" | "transfer-encoding" | "upgrade"
+        name,
+        b"connection"
+            | b"keep-alive"
+            | b"proxy-connection"
+            | b"te"
+            | b"transfer-encoding"
+            | b"upgrade"
     )
 }
 
-fn is_named_by_connection(headers: &HeaderMap, name: &HeaderName) -> bool {
-    let lists = headers.get_all(CONNECTION).into_iter().filter_map(|list| list.to_str().ok());
-    lists.flat_map(|list| list.split(',')).any(|named| name == named.trim())
+fn is_named_by_connection(headers: &Headers, name: &[u8]) -> bool {
+    let names = |list: &[u8]| {
+        list.split(|&byte| byte == b',').any(|named| name.eq_ignore_ascii_case(named.trim_ascii()))
+    };
+    headers.all(Name::Connection).any(names)
 }

@@ -77,8 +77,7 @@ impl Stream {
             Stage::Answering(answer) => {
                 if let Poll::Ready(response) = answer.poll_unpin(cx) {
                     response_head::send(session, id, &response);
-                    let (chunk, rest) =
-                        Download::begin(response.into_body(), self.admitted.place());
+                    let (chunk, rest) = Download::begin(response.body, self.admitted.place());
                     if rest.is_some() {
                         self.waker.wake_by_ref();
                     }
