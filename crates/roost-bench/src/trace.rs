@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use roost_client::{Client, Method};
 use serde::{Deserialize, Serialize};
 
-use crate::analysis::{Latencies, Summary};
+use crate::analysis::{Latencies, Spread, Summary};
 use crate::run::Stage;
 
 /// A node records for a second.
@@ -49,6 +49,8 @@ pub struct Traces {
     /// Of those that took the most writes as owners, busiest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub busiest_owners: Vec<NodeTrace>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub across_nodes: BTreeMap<Step, Spread>,
 }
 
 #[derive(Serialize)]
@@ -72,14 +74,17 @@ pub async fn record(stage: &Stage<'_>, starts: Range<f64>) -> Result<Traces> {
         nodes.iter_mut().zip(answers).for_each(|((_, seconds), counts)| seconds.push(counts));
     }
     nodes.sort_by_cached_key(|(_, seconds)| Reverse(seconds.iter().map(owned_writes).sum::<u64>()));
-    let busiest = nodes.iter().take(BUSIEST_OWNERS);
-    Ok(Traces {
-        trace: summarize(nodes.iter().flat_map(|(_, seconds)| seconds)),
-        busiest_owners: Vec::from_iter(busiest.map(|(node, seconds)| NodeTrace {
+    let trace = summarize(nodes.iter().flat_map(|(_, seconds)| seconds));
+    let mut each =
+        Vec::from_iter(nodes.iter().map(|(node, seconds)| NodeTrace {
             node: node.name.clone(),
             trace: summarize(seconds),
-        })),
-    })
+        }));
+    let spread =
+        |step| Spread::of(each.iter().filter_map(|it| Some((&*it.node, *it.trace.get(step)?))));
+    let across_nodes = trace.keys().map(|step| (*step, spread(step))).collect();
+    each.truncate(BUSIEST_OWNERS);
+    Ok(Traces { trace, busiest_owners: each, across_nodes })
 }
 
 fn owned_writes(counts: &Counts) -> u64 {

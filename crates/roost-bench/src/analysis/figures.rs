@@ -62,6 +62,8 @@ pub struct Figures {
     pub near_writes_by_class: BTreeMap<Class, Summary>,
     /// The owners' sites with the most near writes over 10 ms.
     pub most_misses: Vec<Owner>,
+    /// Of near writes, by their owner's site.
+    pub across_owners: super::Spread,
     pub worst_second: Second,
     pub seconds: Vec<Second>,
     pub groups: BTreeMap<String, Group>,
@@ -212,6 +214,7 @@ impl Tally {
             over_10_ms: self.misses.shares(),
             latency: summaries(self.kinds),
             near_writes_by_class: summaries(self.classes),
+            across_owners: self.owners.spread(map),
             most_misses: self.owners.worst(map),
             worst_second: seconds.iter().max_by(by_near_p99).copied().unwrap_or_default(),
             seconds,

@@ -11,6 +11,7 @@ mod latencies;
 mod misses;
 mod near;
 mod owners;
+mod spread;
 mod study;
 
 use std::fs::File;
@@ -30,6 +31,7 @@ pub use self::latencies::{Latencies, Summary};
 use self::misses::Miss;
 pub use self::misses::Misses;
 use self::near::Nearness;
+pub use self::spread::Spread;
 pub use self::study::{Evidence, Findings, Study};
 use crate::costs::Usage;
 use crate::faults::SlowLinks;

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use serde::Serialize;
 
-use super::{GOAL_MS, History, Latencies, Summary};
+use super::{GOAL_MS, History, Latencies, Spread, Summary};
 use crate::job::Sample;
 use crate::world::{Geography, Site};
 
@@ -39,6 +39,10 @@ impl OwnerTally {
         writes.misses += u64::from(sample.latency_ms() >= GOAL_MS);
         writes.whole.add(sample.latency_ms());
         writes.beyond_path.add(history.beyond_path_ms(sample));
+    }
+
+    pub fn spread(&self, map: &Geography) -> Spread {
+        Spread::of(self.0.iter().map(|(&site, writes)| (map.name(site), writes.whole.summary())))
     }
 
     pub fn worst(self, map: &Geography) -> Vec<Owner> {

@@ -35,7 +35,7 @@ impl Report {
     }
 
     fn write_trace(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Traces { trace, busiest_owners } = &self.traces;
+        let Traces { trace, busiest_owners, .. } = &self.traces;
         if trace.is_empty() {
             return Ok(());
         }
