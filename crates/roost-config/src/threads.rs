@@ -46,6 +46,12 @@ impl Threads {
         })
     }
 
+    /// Whether far links and snapshot copies each have a thread. A node that does all else on its
+    /// driver does those there too.
+    pub fn has_background(&self) -> bool {
+        self.client() + self.shard() > 0
+    }
+
     /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a
     /// container's quota, to the clients who are connected.
     pub fn handshake(&self) -> usize {

@@ -131,10 +131,12 @@ fn start(
     let (threads, client_runtimes) = ClientThreads::new(folder.settings.threads.client())?;
     let hub = Hub::open(folder, core, inbox, threads);
     let exec = Exec::start(&hub, releases, build, blocks, client_runtimes)?;
-    let net = Net::open(&exec, faults);
+    let has_far_thread = hub.folder().settings.threads.has_background();
+    let (far, far_runtime) = has_far_thread.then(link::FarThread::new).transpose()?.unzip();
+    let net = Net::open(&exec, faults, far);
     let control = Control::open(&exec, &net);
     let node = Front::open(&control);
-    tokio::spawn(link::accept(net, peers));
+    link::serve(&net, peers, far_runtime)?;
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_configs(hub.clone()));
     let (mut terminate, mut interrupt) =

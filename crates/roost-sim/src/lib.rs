@@ -172,6 +172,12 @@ enum Event {
         life: Option<u32>,
         arrival: Arrival,
     },
+    /// The same by a far link, where it waits for the beat.
+    ArriveFromAfar {
+        to: NodeId,
+        life: Option<u32>,
+        arrival: Arrival,
+    },
     Wake(NodeId),
     WakeShardThread(NodeId, usize),
     Written(NodeId),
@@ -323,6 +329,10 @@ impl Sim {
                 {
                     self.deliver(to, arrival);
                 }
+            }
+            Event::ArriveFromAfar { to, life, arrival } => {
+                let at = self.network.next_beat(to, self.now);
+                self.events.plan(at, Event::Arrive { to, life, arrival });
             }
             Event::Wake(id) => self.on_wake(id),
             Event::WakeShardThread(id, at) => self.on_shard_thread_due(id, at),

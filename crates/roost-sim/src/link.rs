@@ -1,10 +1,13 @@
 //! A packet's way from one process to another.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, Priority};
+use roost_core::route::BEAT;
 use roost_core::wire::PeerMessage;
 
 use crate::machine::Arrival;
@@ -77,15 +80,22 @@ impl Sim {
             .iter_mut()
             .for_each(|tapped| tapped.push(Packet { from, to, bytes: packet.clone() }));
         let Self { network, now, map, dice, tally, .. } = self;
+        let is_far = map.is_far_link(from, to);
+        let sent = if is_far { network.next_beat(from, *now) } else { *now };
         let arrivals =
-            network.arrivals((from, to), (packet.len(), may_pass), *now, map, dice, tally);
+            network.arrivals((from, to), (packet.len(), may_pass), sent, map, dice, tally);
         // As on TCP, all copies of a packet reach the same process.
         let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
         for at in arrivals.into_iter().flatten() {
-            self.time_errors.longest_delay = self.time_errors.longest_delay.max(at - self.now);
+            let delay = at - self.now + if is_far { BEAT } else { Duration::ZERO };
+            self.time_errors.longest_delay = self.time_errors.longest_delay.max(delay);
             let map = self.machines[from.0 as usize].map.clone();
             let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
-            self.events.plan(at, Event::Arrive { to, life, arrival });
+            let event = match is_far {
+                true => Event::ArriveFromAfar { to, life, arrival },
+                false => Event::Arrive { to, life, arrival },
+            };
+            self.events.plan(at, event);
         }
     }
 
@@ -93,6 +103,8 @@ impl Sim {
     pub(crate) fn refuse_connection(&mut self, dead: NodeId, peer: NodeId) {
         if self.machines[dead.0 as usize].refuses && !self.network.cuts.contains(&(dead, peer)) {
             let delay = self.map.direct_rtt(self.site_of(dead), self.site_of(peer)) / 2;
+            // As on a real link, it follows the packets that wait for either end's beat.
+            let delay = if self.map.is_far_link(dead, peer) { delay + 2 * BEAT } else { delay };
             self.deliver_after(delay, peer, Input::LinkDown(dead).into());
         }
     }

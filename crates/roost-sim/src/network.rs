@@ -5,6 +5,8 @@ use std::time::Duration;
 use roost_core::cluster::{ClusterMap, Noise};
 use roost_core::collections::{Map, Set};
 use roost_core::ids::NodeId;
+use roost_core::route::Beat;
+use roost_core::time::Instant;
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::tally::Tally;
@@ -68,11 +70,18 @@ pub struct Network {
     pub bits_per_second: Option<u32>,
     /// Keeps the packets of a link in order, as TCP does.
     last_arrivals: Map<Link, Duration>,
+    /// Of each node's far links.
+    beats: Map<NodeId, Beat>,
 }
 
 impl Network {
     pub fn links_used(&self) -> usize {
         self.last_arrivals.len()
+    }
+
+    /// When the node next reads and writes its far links, for a packet that comes or is sent `now`.
+    pub fn next_beat(&mut self, node: NodeId, now: Duration) -> Duration {
+        self.beats.entry(node).or_default().round_for(Instant(0) + now) - Instant(0)
     }
 
     /// When each copy of a packet that is sent `now` arrives. On a narrow link, one that `may_pass`

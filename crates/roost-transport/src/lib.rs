@@ -7,6 +7,7 @@
 //! the dispatcher learns of a death.
 
 mod acks;
+mod beat;
 mod budget;
 mod congestion;
 mod pacer;
@@ -37,6 +38,7 @@ use roost_types::wire::packet::{Datagram, Intent, Path, StartId};
 use roost_types::wire::raft::ShardMessage;
 use serde::{Deserialize, Serialize};
 
+pub use beat::{BEAT, Beat};
 use congestion::HARMLESS;
 use pacer::LinkPacer;
 pub use pacer::addressees;

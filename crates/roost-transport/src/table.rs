@@ -6,6 +6,8 @@ use roost_types::Context;
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::packet::Path;
 
+use super::beat::BEAT;
+
 /// Longer links are many and little used, so their acknowledgements are not hurried.
 const LONGEST_SHORT: Duration = Duration::from_millis(20);
 const MIN_TOLERANCE: Duration = Duration::from_micros(250);
@@ -58,7 +60,9 @@ impl PathTable {
 
     /// Two paths that differ by less are as good as each other.
     pub fn tolerance(self, cx: &Context) -> Duration {
-        MIN_TOLERANCE + self.distance(cx) / MAP_ERROR
+        // A round trip waits for four beats, and on average for half of each.
+        let beats = if cx.map.is_far_link(cx.me, self.peer) { 2 * BEAT } else { Duration::ZERO };
+        MIN_TOLERANCE + self.distance(cx) / MAP_ERROR + beats
     }
 
     pub fn joins_sites(self, cx: &Context) -> bool {

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use roost_objects::placement::Load;
 use roost_raft::Shards;
-pub use roost_transport::{LinkHealth, LinkState};
+pub use roost_transport::{BEAT, Beat, LinkHealth, LinkState};
 use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId};

@@ -16,8 +16,7 @@ pub struct KeeperThread(Sender<KeeperJob>);
 impl KeeperThread {
     /// A node that does all else on its driver does this there too.
     pub fn start(node: &Front) -> io::Result<Option<Self>> {
-        let threads = &node.folder().settings.threads;
-        if threads.client() + threads.shard() == 0 {
+        if !node.folder().settings.threads.has_background() {
             return Ok(None);
         }
         node.core.lock().lend_keeper();

@@ -276,7 +276,7 @@ impl Driver {
         for output in self.outputs.drain(..) {
             trace::on_output(&output);
             match output {
-                Output::Send(peer, message) => self.links.send(now, peer, &message),
+                Output::Send(peer, message) => self.links.send(now, peer, message),
                 Output::PeerRead(read) => self.peer_reads.push(*read),
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(poll, response) if poll.is_poll() => {

@@ -29,7 +29,10 @@ pub struct Question {
 
 impl Question {
     pub fn answer(self, net: &Net, body: Bytes) {
-        net.tell_links(LinkEvent::Errand(self.from, Errand::Answer(self.number, body)));
+        net.tell_link_to(
+            self.from,
+            LinkEvent::Errand(self.from, Errand::Answer(self.number, body)),
+        );
     }
 }
 
@@ -55,7 +58,7 @@ impl Errands {
         let (number, (sender, answer)) = (fastrand::u64(..), oneshot::channel());
         self.asked.lock().insert((peer, number), sender);
         let _asked = Asked(self, (peer, number));
-        net.tell_links(LinkEvent::Errand(peer, Errand::Question(number, body)));
+        net.tell_link_to(peer, LinkEvent::Errand(peer, Errand::Question(number, body)));
         answer.await.expect("its sender is dropped only with this future")
     }
 

@@ -7,8 +7,10 @@ mod informed;
 pub mod link;
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use tokio::sync::oneshot;
 
@@ -17,6 +19,7 @@ use self::connection::frame::Errand;
 use self::errands::Errands;
 use self::faults::FaultsInForce;
 use self::informed::Informed;
+use self::link::FarThread;
 use crate::exec::Exec;
 use crate::hub::inbox::Event;
 use crate::hub::{Hub, Room};
@@ -27,38 +30,51 @@ pub struct NetState {
     hub: Hub,
     /// Peers tell each other of blocks and builds.
     exec: Exec,
-    for_links: Mutex<Vec<LinkEvent>>,
+    far: Option<Arc<FarThread>>,
+    /// By [`Side`].
+    for_links: [Mutex<Vec<LinkEvent>>; 2],
     pub errands: Errands,
     pub faults: Mutex<FaultsInForce>,
     pub informed: Informed,
 }
 
-/// What other tasks and threads leave for the [links](link::Links).
-pub enum LinkEvent {
+/// Which thread serves a link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    /// The driver.
+    Near,
+    Far,
+}
+
+/// What other tasks and threads leave for the [links](link::Links) of one side.
+enum LinkEvent {
     Accepted(Box<Connection>),
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
     /// The faults in force have changed.
     Faults,
+    /// A peer that had timed out has been reached.
+    Healed,
     /// To be sent to that peer.
     Errand(NodeId, Errand),
     CountLinks(oneshot::Sender<usize>),
 }
 
 impl Net {
-    pub fn open(exec: &Exec, faults: FaultsInForce) -> Self {
+    pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<FarThread>>) -> Self {
         Self::new(NetState {
             hub: Hub::clone(exec),
             exec: exec.clone(),
-            for_links: Mutex::default(),
+            far,
+            for_links: Default::default(),
             errands: Errands::default(),
             faults: Mutex::new(faults),
             informed: Informed::default(),
         })
     }
 
-    pub fn tell_links(&self, event: LinkEvent) {
-        self.for_links.lock().push(event);
-        self.inbox.push(Event::ForLinks);
+    /// The faults in force have changed.
+    pub fn on_faults(&self) {
+        self.sides().iter().for_each(|&side| self.tell(side, LinkEvent::Faults));
     }
 
     /// Whether the node has heard, since it started, of every key and tenant that has been removed.
@@ -67,9 +83,44 @@ impl Net {
     }
 
     pub async fn open_links(&self) -> usize {
-        let (asker, count) = oneshot::channel();
-        self.tell_links(LinkEvent::CountLinks(asker));
-        count.await.unwrap_or(0)
+        let mut open = 0;
+        for &side in self.sides() {
+            let (asker, count) = oneshot::channel();
+            self.tell(side, LinkEvent::CountLinks(asker));
+            open += count.await.unwrap_or(0);
+        }
+        open
+    }
+
+    fn sides(&self) -> &'static [Side] {
+        if self.far.is_some() { &[Side::Near, Side::Far] } else { &[Side::Near] }
+    }
+
+    fn side_of(&self, map: &ClusterMap, peer: NodeId) -> Side {
+        match self.far.is_some() && map.is_far_link(self.me(), peer) {
+            true => Side::Far,
+            false => Side::Near,
+        }
+    }
+
+    fn tell_link_to(&self, peer: NodeId, event: LinkEvent) {
+        self.tell(self.side_of(&self.map(), peer), event);
+    }
+
+    fn tell(&self, side: Side, event: LinkEvent) {
+        self.for_links[side as usize].lock().push(event);
+        match side {
+            Side::Near => self.inbox.push(Event::ForLinks),
+            Side::Far => self.wake_far_thread(),
+        }
+    }
+
+    fn take_link_events(&self, side: Side) -> Vec<LinkEvent> {
+        std::mem::take(&mut self.for_links[side as usize].lock())
+    }
+
+    fn wake_far_thread(&self) {
+        self.far.iter().for_each(|far| far.wake());
     }
 }
 

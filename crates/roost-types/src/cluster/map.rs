@@ -256,6 +256,18 @@ impl ClusterMap {
         std::iter::once(site).chain(others.take_while(move |&other| self.rtt(site, other) < QUICK))
     }
 
+    /// Whether nothing quick can pass between the two: neither is in the other's
+    /// [neighbourhood](Self::neighbourhood), nor so near that it would be a member of its shards.
+    /// Each hop of a detour that is quick is quick too, so it takes no far link.
+    pub fn is_far_link(&self, a: NodeId, b: NodeId) -> bool {
+        let (Some(a), Some(b)) = (self.find_node(a), self.find_node(b)) else { return false };
+        let is_member =
+            |home, site| self.site(home).nearest.iter().take(MEMBERS - 1).any(|it| it == site);
+        self.rtt(a.site, b.site) >= QUICK
+            && !is_member(a.site, &b.site)
+            && !is_member(b.site, &a.site)
+    }
+
     /// The node of `site` in the same lane as `node`.
     pub fn counterpart(&self, node: NodeId, site: SiteId) -> Option<NodeId> {
         let nodes = &self.site(site).nodes;

@@ -20,7 +20,7 @@ use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
 use crate::front::{Front, metrics};
 use crate::hub::budget::attach;
 use crate::net::faults::Faults;
-use crate::net::{LinkEvent, link};
+use crate::net::link;
 use crate::reply::{Methods, Name, Problem, Response, json, parse, response, whole};
 use crate::{admin, reply};
 
@@ -328,7 +328,7 @@ async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
         in_force.change(change);
         json(&in_force.faults)
     };
-    node.net.tell_links(LinkEvent::Faults);
+    node.net.on_faults();
     let saved = tokio::task::spawn_blocking(move || link::save_faults(&node.net)).await;
     saved.expect("saving does not panic").map_err(|why| Problem::new(500, "not_saved", why))?;
     Ok(in_force)

@@ -1,6 +1,6 @@
 //! One TLS connection to a peer, after its handshake. Nothing here ever waits.
 //!
-//! rustls is driven directly so that all of a node's links read through one buffer, and so that a
+//! rustls is driven directly so that all of a thread's links read through one buffer, and so that a
 //! batch is one system call each way.
 
 pub mod frame;
@@ -93,6 +93,11 @@ impl Connection {
             closed: None,
             peer_closed: false,
         })
+    }
+
+    /// From now on its socket wakes the calling thread's runtime.
+    pub fn move_to_this_thread(self) -> io::Result<Self> {
+        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
     }
 
     /// Whether a later configuration than that of its handshake still allows it.

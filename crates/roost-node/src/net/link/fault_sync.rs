@@ -12,8 +12,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use super::handshake;
+use crate::net::Net;
 use crate::net::faults::{Faults, FaultsInForce};
-use crate::net::{LinkEvent, Net};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -55,7 +55,7 @@ fn reload_from_folder(node: &Net) {
     let mut in_force = node.faults.lock();
     if saved.set_at > in_force.set_at {
         (in_force.faults, in_force.set_at) = (saved.faults, saved.set_at);
-        node.tell_links(LinkEvent::Faults);
+        node.on_faults();
     }
 }
 
@@ -73,6 +73,7 @@ fn ask_neighbours(node: &Net, has_resumed: bool) {
         has_resumed || path.loses_sent || path.loses_received
     };
     for neighbour in map.candidates(me).skip(1).filter(is_asked).take(MEMBERS - 1) {
-        tokio::spawn(handshake::dial(node.clone(), neighbour, false, Default::default()));
+        let link = (node.side_of(&map, neighbour), neighbour);
+        handshake::start_dial(node, link, false, Default::default());
     }
 }

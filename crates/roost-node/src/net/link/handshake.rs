@@ -14,6 +14,7 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -22,7 +23,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::connect::connect;
 use crate::clock;
 use crate::net::connection::{Connection, Hello, Schemas, WireVersions};
-use crate::net::{LinkEvent, Net};
+use crate::net::{LinkEvent, Net, Side};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection is dropped when sent bytes go unacknowledged for this long. Left alone, TCP backs
@@ -36,8 +37,13 @@ const MAX_HELLO_BYTES: u32 = 1 << 20;
 /// take megabytes.
 const UNSENT_BYTES: u32 = 128 << 10;
 
-/// `is_urgent` and `healed` are for [`connect`].
-pub async fn dial(node: Net, peer: NodeId, is_urgent: bool, healed: Arc<Notify>) {
+/// The links of that side get the outcome. `is_urgent` and `healed` are for [`connect`].
+pub fn start_dial(node: &Net, link: (Side, NodeId), is_urgent: bool, healed: Arc<Notify>) {
+    let runtime = node.far.as_ref().map_or_else(Handle::current, |far| far.handshakes.clone());
+    runtime.spawn(dial(node.clone(), link, is_urgent, healed));
+}
+
+async fn dial(node: Net, (side, peer): (Side, NodeId), is_urgent: bool, healed: Arc<Notify>) {
     let outcome = async {
         let config = node.folder().config();
         let address = &config.addresses.get(peer.0 as usize).context("it has no address")?.peer;
@@ -55,7 +61,7 @@ pub async fn dial(node: Net, peer: NodeId, is_urgent: bool, healed: Arc<Notify>)
         roost_dns::first_to_greet(reach, in_time).await
     };
     let outcome = outcome.await;
-    node.tell_links(LinkEvent::Dialled(peer, outcome));
+    node.tell(side, LinkEvent::Dialled(peer, outcome));
 }
 
 pub async fn accept(node: Net, listener: TcpListener) {
@@ -79,7 +85,7 @@ async fn answer(node: Net, socket: TcpStream) {
         greet(&node, clock::instant(), acceptor.accept(socket).await?.into()).await
     };
     match timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(connection) => node.tell_links(LinkEvent::Accepted(connection)),
+        Ok(connection) => node.tell_link_to(connection.peer, LinkEvent::Accepted(connection)),
         Err(why) => {
             // Logged at doubling intervals, so that a stranger cannot fill the log.
             if node.metrics.peers_refused.add(1).is_power_of_two() {

@@ -30,7 +30,7 @@ pub struct Link {
     pub connections: Vec<Connection>,
     pub outbox: Outbox,
     pub path: Path,
-    /// Puts this link on the driver's list of those to read.
+    /// Puts this link on its thread's list of those to read.
     pub waker: Waker,
     pub last_used: Instant,
     /// `None` while a dial is under way.

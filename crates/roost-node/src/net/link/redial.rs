@@ -60,10 +60,15 @@ impl Redials {
         let may_rush = self.last_rush.is_none_or(|at| now - at >= RUSH_GAP);
         let rushes = self.timed_out.remove(&peer) && may_rush;
         if rushes {
-            (self.last_rush, self.last_gentle) = (Some(now), now);
-            self.healed.notify_waiters();
+            self.last_rush = Some(now);
         }
         rushes
+    }
+
+    /// All that wait are being dialled, for a peer that either thread has reached.
+    pub fn on_healed(&mut self, now: Instant) {
+        (self.last_rush, self.last_gentle) = (Some(now), now);
+        self.healed.notify_waiters();
     }
 }
 
