@@ -1,6 +1,6 @@
 //! The thread that serves far links and makes all handshakes, so that no near write waits for either.
 //!
-//! While it has work it goes round once a [`BEAT`], and nothing wakes it in between. If the driver
+//! While it is busy it goes round once a [`BEAT`], and nothing wakes it in between. If the driver
 //! falls behind, it stops reading, so the excess waits with its senders, by priority. If it falls
 //! behind itself, messages are dropped as by a full link.
 
@@ -150,10 +150,10 @@ impl Rounds {
         if self.far.is_stopped.load(Relaxed) {
             return Poll::Ready(());
         }
-        let began = self.beat.round_for(clock::instant());
+        self.beat.round_for(clock::instant());
         let due = self.go_round(cx);
         // In the runtime, each packet would wake the thread.
-        thread::sleep(began + BEAT - clock::instant());
+        thread::sleep(self.beat.rests_until() - clock::instant());
         let has_orders = self.far.unsent.read(Some(cx), |orders| !orders.is_empty());
         match has_orders || self.links.has_news() {
             true => cx.waker().wake_by_ref(),

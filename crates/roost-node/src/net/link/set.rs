@@ -391,6 +391,8 @@ impl LinkSet {
         touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now)));
         touched.sort_unstable();
         touched.dedup();
+        // A commit waits for these, and the others' writes would hold them up.
+        touched.sort_by_key(|peer| !self.links.get(peer).is_some_and(|link| link.keeps_leases));
         touched.drain(..).for_each(|peer| self.write(now, peer));
         self.touched = touched;
         if self.queued_bytes >= self.max_queued_bytes / 2 {
