@@ -17,13 +17,14 @@
 //! A call enters at `front`, waits in the `hub` for the `driver`, and may cross `net` to its owner,
 //! whose `exec` runs it. `roost-disk` makes it durable.
 //!
-//! A node's threads are fixed when it starts. The driver does the work of the client, shard and copies
-//! threads where there are too few cores for those.
+//! A node's threads are fixed when it starts. The driver does the work of the client, shard, copies
+//! and far links' threads where there are too few cores for those.
 //!
 //! | Threads | Modules | Work |
 //! |---|---|---|
 //! | Client | `front`, `exec::local_reads` | Connections, tokens, admission and most snapshot reads |
-//! | The driver | `driver`, `net`, `control` | Routing, followed shards, and every packet and sync |
+//! | The driver | `driver`, `net`, `control` | Routing, followed shards, near links and every sync |
+//! | Far links | `net::link::far` | All other links, and handshakes with peers |
 //! | Shard | `exec::shard` | Led shards and their turns |
 //! | Copies | `driver::keeper_thread` | Snapshot copies, and their feeds to other nodes |
 //! | Watch | `front::watch::thread` | Watched methods. Client threads pass their results on |

@@ -2,9 +2,11 @@
 
 pub mod connection;
 pub mod errands;
+pub mod far_port;
 pub mod faults;
 mod informed;
 pub mod link;
+mod mailbox;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -17,9 +19,9 @@ use tokio::sync::oneshot;
 use self::connection::Connection;
 use self::connection::frame::Errand;
 use self::errands::Errands;
+use self::far_port::FarPort;
 use self::faults::FaultsInForce;
 use self::informed::Informed;
-use self::link::FarThread;
 use crate::exec::Exec;
 use crate::hub::inbox::Event;
 use crate::hub::{Hub, Room};
@@ -30,7 +32,7 @@ pub struct NetState {
     hub: Hub,
     /// Peers tell each other of blocks and builds.
     exec: Exec,
-    far: Option<Arc<FarThread>>,
+    far: Option<Arc<FarPort>>,
     /// By [`Side`].
     for_links: [Mutex<Vec<LinkEvent>>; 2],
     pub errands: Errands,
@@ -60,7 +62,7 @@ enum LinkEvent {
 }
 
 impl Net {
-    pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<FarThread>>) -> Self {
+    pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<FarPort>>) -> Self {
         Self::new(NetState {
             hub: Hub::clone(exec),
             exec: exec.clone(),

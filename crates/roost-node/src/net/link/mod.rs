@@ -14,7 +14,6 @@ mod fault_sync;
 mod golden;
 mod handshake;
 mod in_transit;
-mod mailbox;
 #[cfg(feature = "next-release")]
 mod next_release;
 mod outbox;
@@ -26,20 +25,21 @@ use std::sync::Arc;
 use std::task::Context;
 
 pub use early_news::{config_of_older_peer, tell_neighbours};
-pub use far::{FarThread, serve};
+pub use far::serve;
 pub use fault_sync::{save_faults, take_up_missed_faults};
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage};
 use roost_core::time::Instant;
 use set::LinkSet;
 
+use crate::net::far_port::FarPort;
 use crate::net::{Net, Side};
 
 /// All links, as the driver sees them.
 pub struct Links {
     node: Net,
     near: LinkSet,
-    far: Option<Arc<FarThread>>,
+    far: Option<Arc<FarPort>>,
     /// For the far thread, until the next [`Self::transmit`].
     far_messages: Vec<(NodeId, PeerMessage)>,
 }
