@@ -38,7 +38,6 @@ export async function newOrder({ roost, buyer }: Visit, holds: Hold[]): Promise<
 export async function purchase(visit: Visit, view: View, order: Order): Promise<void> {
   let isRepeat = visit.memory.order !== null;
   visit.memory.order = order;
-  say("notice", "");
   try {
     while ((!isRepeat || (await hasItsHolds(view, order))) && !(await start(visit, order))) {
       isRepeat = true;

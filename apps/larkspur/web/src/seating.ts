@@ -99,6 +99,7 @@ export class Seating {
 
   async #buy(): Promise<void> {
     const { memory } = this.#visit;
+    say("notice", "Placing your order…");
     const order = memory.order ?? (await newOrder(this.#visit, this.#view.holds));
     // Another tab may have made its order while this one waited for an id.
     await purchase(this.#visit, this.#view, memory.order ?? order);

@@ -26,12 +26,13 @@ function button(page: Page, name: string): Locator {
   return page.getByRole("button", { name, exact: true });
 }
 
+async function isInSight(shown: Locator): Promise<boolean> {
+  const box = await shown.boundingBox();
+  return box !== null && box.y >= 0 && box.y + box.height <= PHONE.height;
+}
+
 test("on a phone a seat fits a finger, and Buy and refusals are in sight", async (t) => {
   const page = await enter(await newBrowser(t, PHONE), `${urlOf(0)}/?sale=phone`);
-  const isInSight = async (shown: Locator) => {
-    const box = await shown.boundingBox();
-    return box !== null && box.y >= 0 && box.y + box.height <= PHONE.height;
-  };
   assert.ok(((await button(page, "A8, free").boundingBox())?.width ?? 0) >= 24);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.width);
   const hold = { buyer: "bob", seats: [0], ttl_ms: 600_000 };
@@ -40,6 +41,28 @@ test("on a phone a seat fits a finger, and Buy and refusals are in sight", async
   assert.ok(await isInSight(page.getByText("A1 is taken.")));
   await button(page, "M32, free").tap();
   assert.ok(await isInSight(button(page, "Buy 1 for $45.00")));
+});
+
+test("on a phone the till tells of an outage, and of an order that is being placed", async (t) => {
+  const page = await enter(await newBrowser(t, PHONE), `${urlOf(0)}/?sale=phone-outage`);
+  const [warning, buy] = [page.getByText("No news from the shop"), page.locator("#buy")];
+  await button(page, "M32, free").tap();
+  await button(page, "Buy 1 for $45.00").waitFor();
+  await warning.waitFor({ state: "hidden" });
+  await page.evaluate(() => scrollTo({ top: 10_000 }));
+
+  for (const { pid } of cluster.nodes) process.kill(pid, "SIGSTOP");
+  try {
+    await warning.waitFor();
+    await buy.tap();
+    for (const shown of [page.getByText("Placing your order"), warning, buy]) {
+      assert.ok(await isInSight(shown));
+    }
+  } finally {
+    for (const { pid } of cluster.nodes) process.kill(pid, "SIGCONT");
+  }
+  await page.getByText("They’re yours: M32.").waitFor({ timeout: 90_000 });
+  await warning.waitFor({ state: "hidden" });
 });
 
 test("tickets and holds outlast the tab, and do not go with its address", async (t) => {
