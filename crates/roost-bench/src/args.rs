@@ -1,5 +1,6 @@
 //! The command line of `roost bench`.
 
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use roost_client::Target;
 
@@ -62,6 +63,20 @@ impl BenchArgs {
     /// The cluster to load, for a caller that knows more of it than the command line said.
     pub fn target_mut(&mut self) -> &mut Target {
         &mut self.parts().2.target
+    }
+
+    /// Whether the caller must see to it that the TypeScript on-sale is deployed.
+    pub fn must_deploy(&mut self) -> Result<bool> {
+        const ABLE: [&str; 7] =
+            ["on-sale", "chaos", "site-loss", "limp", "aimed", "surge", "hot-object"];
+        let (name, _, options) = self.parts();
+        ensure!(
+            !options.typescript || ABLE.contains(&name),
+            "--typescript is only for these workloads: {}",
+            ABLE.join(", ")
+        );
+        // Its leader does that.
+        Ok(options.typescript && options.fleet.follow.is_none())
     }
 
     /// Gives each of the `--browsers` a token of its own.

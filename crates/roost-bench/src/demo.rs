@@ -56,6 +56,7 @@ pub fn demo(dir: &Path) -> Result<bool> {
         start_at: None,
         ask_start: false,
         threads: None,
+        typescript: false,
         quiet: true,
         fleet: FleetOptions::default(),
     };

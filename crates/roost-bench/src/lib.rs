@@ -12,6 +12,7 @@ mod demo;
 mod engine;
 mod faults;
 mod job;
+mod language;
 mod options;
 mod plan;
 pub mod rehearsal;
@@ -29,6 +30,7 @@ use anyhow::Context;
 pub use args::BenchArgs;
 pub use demo::demo;
 pub use job::Job;
+pub use language::typescript_classes;
 pub use options::MintToken;
 pub use workloads::OnSale;
 

@@ -73,6 +73,9 @@ pub(crate) struct Options {
     /// Without it, buyers share the target's token.
     #[arg(skip)]
     pub mint_token: Option<MintToken>,
+    /// Deploy the TypeScript on-sale, and load its classes in place of the compiled-in ones
+    #[arg(long)]
+    pub typescript: bool,
     /// Print no progress
     #[arg(long)]
     pub quiet: bool,

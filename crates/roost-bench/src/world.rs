@@ -8,6 +8,8 @@ use roost_client::{Builder, Client, Cluster, Node, Target};
 use roost_core::cluster::Topology;
 use serde::Deserialize;
 
+use crate::language::Language;
+
 /// A position among the world's sites.
 pub type Site = usize;
 
@@ -122,6 +124,7 @@ impl Geography {
 pub struct World {
     pub map: Geography,
     pub cluster: Cluster,
+    pub language: Language,
     nodes_by_site: Vec<Vec<Node>>,
 }
 
@@ -138,7 +141,7 @@ impl World {
         };
         let map = Geography::new(&topology, |site| !nodes_in(site).is_empty())?;
         let nodes_by_site = map.sites().map(|site| nodes_in(map.name(site))).collect();
-        Ok(Self { map, cluster, nodes_by_site })
+        Ok(Self { map, cluster, language: Language::default(), nodes_by_site })
     }
 
     pub fn nodes_in(&self, site: Site) -> &[Node] {
@@ -173,7 +176,12 @@ impl World {
 impl World {
     pub fn without_nodes() -> Self {
         let cluster = serde_json::from_str(r#"{"nodes": []}"#).unwrap();
-        Self { map: Geography::two_metros(), cluster, nodes_by_site: Vec::new() }
+        Self {
+            map: Geography::two_metros(),
+            cluster,
+            language: Language::default(),
+            nodes_by_site: Vec::new(),
+        }
     }
 }
 

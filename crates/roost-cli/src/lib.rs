@@ -198,6 +198,9 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
             if let Some(mint) = remote::minter_of_server_tokens(args.target_mut())? {
                 args.mint_tokens_by(mint);
             }
+            if args.must_deploy()? {
+                block_on(apps::on_sale::provide(args.target_mut().clone()))?;
+            }
             return roost_bench::run(args);
         }
         Command::Fault(args) => block_on(fault::run(args)),

@@ -46,7 +46,7 @@ fn of_tree(options: &Options) -> Result<Build> {
         return Ok(Build { program, commit: file.display().to_string() });
     }
     let commit = git(options, &["describe", "--always", "--dirty", "--abbrev=8", "--exclude=*"]);
-    let program = compile(&options.root, &options.builds.join("tree"))?;
+    let program = compile(&options.root, &options.builds.join("tree"), options.typescript)?;
     Ok(Build { program, commit: commit.unwrap_or_else(|_| "unknown".to_owned()) })
 }
 
@@ -72,16 +72,20 @@ fn of_commit(options: &Options, revision: &str) -> Result<Build> {
                 .arg(&archive)
                 .current_dir(&sources),
         )?;
-        std::fs::rename(compile(sources.path(), &options.builds.join("commits"))?, &program)?;
+        std::fs::rename(
+            compile(sources.path(), &options.builds.join("commits"), false)?,
+            &program,
+        )?;
     }
     Ok(Build { program, commit })
 }
 
-/// The on-sale's classes are in Rust, so the sandbox is left out.
-fn compile(sources: &Path, folder: &Path) -> Result<PathBuf> {
+/// The sandbox is slow to build, so it is left out unless the run needs it.
+fn compile(sources: &Path, folder: &Path, with_sandbox: bool) -> Result<PathBuf> {
+    let features = if with_sandbox { "larkspur,typescript" } else { "larkspur" };
     let mut cargo = Command::new("cargo");
     cargo.args(["build", "--release", "--locked", "--package", "roost-cli", "--bin", "roost"]);
-    cargo.args(["--no-default-features", "--features", "larkspur", "--target-dir"]).arg(folder);
+    cargo.args(["--no-default-features", "--features", features, "--target-dir"]).arg(folder);
     succeed(
         cargo.env("RUSTFLAGS", FLAGS).env_remove("CARGO_ENCODED_RUSTFLAGS").current_dir(sources),
     )?;

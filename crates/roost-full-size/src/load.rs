@@ -46,6 +46,7 @@ impl Load {
         let seed = options.seed.unwrap_or_else(|| fastrand::u32(..).into());
         let mut extras = vec![format!("--seed={seed}")];
         extras.extend(options.rough.then(|| "--rough".to_owned()));
+        extras.extend(options.typescript.then(|| "--typescript".to_owned()));
         if !options.bench.iter().any(|it| it == "--trace") {
             extras.push("--trace-warmup".to_owned());
         }

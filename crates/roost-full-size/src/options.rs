@@ -27,6 +27,9 @@ pub struct Options {
     /// A customer's network and traffic: jitter, loss, plain ids, fresh keys and sales that open
     #[arg(long)]
     pub rough: bool,
+    /// Load the TypeScript on-sale. The nodes are then built with the sandbox
+    #[arg(long, conflicts_with_all = ["commit", "fit"])]
+    pub typescript: bool,
     /// End with the report as one line of JSON. The text then goes to standard error
     #[arg(long)]
     pub json: bool,

@@ -1,6 +1,6 @@
 import type { Effect } from "./effect.js";
 import type { Route } from "./route.js";
-import type { Class } from "./stub.js";
+import type { Class, Signatures } from "./stub.js";
 
 /** Everything that a tenant deploys. */
 export interface App<Classes extends Record<string, Class> = Record<string, Class>> {
@@ -11,6 +11,9 @@ export interface App<Classes extends Record<string, Class> = Record<string, Clas
   /** The only hosts that `fetch` may call, such as `api.stripe.com`. */
   readonly hosts?: readonly string[];
 }
+
+/** For a client in the same project: `new Roost<ApiOf<typeof app>>(…)`. */
+export type ApiOf<A extends App> = { [Name in keyof A["classes"]]: Signatures<A["classes"][Name]> };
 
 /** The entry file's default export. */
 export function app<Classes extends Record<string, Class>>(parts: App<Classes>): App<Classes> {

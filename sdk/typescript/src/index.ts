@@ -1,4 +1,4 @@
-export { type App, app } from "./app.js";
+export { type ApiOf, type App, app } from "./app.js";
 export { type Attempt, type Effect, effect, secret } from "./effect.js";
 export type { Caller } from "./host.js";
 export {

@@ -100,7 +100,7 @@ type NoPromise<R> = R extends PromiseLike<unknown> ? never : R;
 
 /** What the caller gets of a handler that returns `R`. */
 type Answered<R> = R extends Later<infer Result> ? Result : R;
-type OrNull<R> = undefined extends R ? NonNullable<R> | null : R;
+type OrNull<R> = undefined extends R ? Exclude<R, void> | null : R;
 
 /** With `returns`, the result is checked and described to clients. Without, it is any JSON. */
 interface DeclareMethod<Extra extends unknown[], ReadOnly> {

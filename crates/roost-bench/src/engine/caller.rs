@@ -42,7 +42,7 @@ impl Caller {
     /// Makes one call and records it. Gives `None` if it had no answer.
     pub async fn ask(&self, job: &Job, due: Micros) -> Option<Reply> {
         let id = job.object.id(&self.run.name, &self.run.world.map);
-        let object = self.client.object(job.object.class.name(), &id);
+        let object = self.client.object(self.run.world.language.name_of(job.object.class), &id);
         let (method, args) = spell(job);
         let sent = self.run.clock.now();
         let answer = match job.mode {
@@ -82,7 +82,10 @@ impl Caller {
     /// For a method whose results [`Events::next_as`] turns into those of the job's call.
     pub fn events_of(&self, job: Job, method: &str, args: Option<Box<RawValue>>) -> Events<'_> {
         let id = job.object.id(&self.run.name, &self.run.world.map);
-        let watch = self.client.object(job.object.class.name(), &id).watch(method, &args);
+        let watch = self
+            .client
+            .object(self.run.world.language.name_of(job.object.class), &id)
+            .watch(method, &args);
         let watch = watch.expect("the arguments are JSON already");
         Events { caller: self, job, watch, session: self.run.new_session(), reconnects: 0 }
     }

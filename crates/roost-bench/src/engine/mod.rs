@@ -32,6 +32,7 @@ use crate::analysis::Analysis;
 use crate::costs::{self, SideCpu};
 use crate::faults::Network;
 use crate::job::Job;
+use crate::language::Language;
 use crate::options::Options;
 use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Account, Observed, Report, Setting};
@@ -56,7 +57,10 @@ pub fn run(
         trace::WARMUP_SECONDS
     );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let world = runtime.block_on(World::discover(&options.target))?;
+    let mut world = runtime.block_on(World::discover(&options.target))?;
+    if options.typescript {
+        world.language = Language::TypeScript;
+    }
     let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms(workload, options))?;
     let mut brief = Brief {
         world: &world,
@@ -78,11 +82,14 @@ pub fn run(
 }
 
 fn terms(workload: &dyn Workload, options: &Options) -> Terms {
-    let Options { rate, seconds, warmup, protocol, seed, .. } = options;
+    let Options { rate, seconds, warmup, protocol, seed, typescript, .. } = options;
     Terms {
         run: std::iter::repeat_with(fastrand::lowercase).take(6).collect(),
         seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
-        settings: format!("{workload:?} at {rate:?} for {warmup}+{seconds} s over {protocol:?}"),
+        settings: format!(
+            "{workload:?}{} at {rate:?} for {warmup}+{seconds} s over {protocol:?}",
+            if *typescript { " in TypeScript" } else { "" }
+        ),
     }
 }
 

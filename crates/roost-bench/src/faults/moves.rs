@@ -75,6 +75,7 @@ impl Move {
     async fn place(&self, stage: &Stage<'_>, client: &Client, pin: Option<bool>) -> Result<()> {
         let (id, site) = (stage.id_of(self.object), stage.world().map.name(self.to).to_owned());
         let placement = Placement { site: Some(site), pin, confine: None };
-        Ok(client.object(self.object.class.name(), &id).place(&placement).await?)
+        let class = stage.world().language.name_of(self.object.class);
+        Ok(client.object(class, &id).place(&placement).await?)
     }
 }

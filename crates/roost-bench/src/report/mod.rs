@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::line::Line;
 use crate::analysis::{Figures, Findings, Outcome};
 use crate::costs::{SideCpu, Usage};
+use crate::language::Language;
 use crate::options::Options;
 use crate::plan::{PEAK_RATE_PER_NODE, Plan};
 use crate::run::{Event, Troubles, Window};
@@ -63,6 +64,7 @@ pub struct Report {
 #[derive(Serialize)]
 pub struct Setting {
     workload: &'static str,
+    language: Language,
     seed: u64,
     sites: usize,
     nodes: usize,
@@ -112,6 +114,7 @@ impl Setting {
         let asked_rate = plan.streams.iter().map(|stream| stream.rate(0.0)).sum();
         Self {
             workload: name,
+            language: world.language,
             seed,
             sites: world.map.sites().len(),
             nodes,

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::figures::{row, words};
 use super::{Costs, Report, Setting};
+use crate::language::Language;
 use crate::trace::Traces;
 
 const VIOLATIONS_SHOWN: usize = 10;
@@ -17,9 +18,14 @@ impl Report {
         let buyers = buyers.unwrap_or_default();
         let load = if self.setting.peak { "peak" } else { "below peak" };
         let rough = if self.setting.rough { "rough " } else { "" };
+        let language = match self.setting.language {
+            Language::Rust => "",
+            Language::TypeScript => " in TypeScript",
+        };
         writeln!(
             f,
-            "{rough}{workload}, seed {seed}: {nodes} nodes in {sites} sites, {protocol}{lanes}{buyers}"
+            "{rough}{workload}{language}, seed {seed}: {nodes} nodes in {sites} sites, \
+             {protocol}{lanes}{buyers}"
         )?;
         writeln!(
             f,

@@ -4,6 +4,7 @@ mod bundle;
 pub mod changes;
 pub mod class_names;
 pub mod deploy;
+pub mod on_sale;
 pub mod releases;
 mod rollout;
 pub mod secrets;

@@ -25,9 +25,15 @@ pub struct Args {
     /// Make a TypeScript app for `roost deploy`, which needs only Node.js
     #[arg(long, conflicts_with = "checkout")]
     typescript: bool,
+    /// Make a copy of the TypeScript on-sale: a waiting room, a hall, a checkout and a page
+    #[arg(long, conflicts_with = "checkout")]
+    on_sale: bool,
 }
 
-pub fn run(Args { folder, checkout, typescript }: Args) -> Result<()> {
+pub fn run(Args { folder, checkout, typescript, on_sale }: Args) -> Result<()> {
+    if on_sale {
+        return typescript::create_on_sale(&folder);
+    }
     let name = crate_name(&folder)?;
     if typescript {
         return typescript::create(&folder, name);
@@ -76,14 +82,18 @@ mod tests {
     use super::*;
 
     fn failure(folder: PathBuf, checkout: Option<PathBuf>) -> String {
-        format!("{:#}", run(Args { folder, checkout, typescript: false }).unwrap_err())
+        format!(
+            "{:#}",
+            run(Args { folder, checkout, typescript: false, on_sale: false }).unwrap_err()
+        )
     }
 
     #[test]
     fn existing_folder_is_left_alone() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("shop");
-        run(Args { folder: folder.clone(), checkout: None, typescript: false }).unwrap();
+        run(Args { folder: folder.clone(), checkout: None, typescript: false, on_sale: false })
+            .unwrap();
         fs::write(folder.join("src/main.rs"), "mine").unwrap();
         assert!(failure(folder.clone(), None).contains("exists"));
         assert_eq!(fs::read_to_string(folder.join("src/main.rs")).unwrap(), "mine");
@@ -93,7 +103,8 @@ mod tests {
     fn manifest_holds_no_path_of_this_machine() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("shop");
-        run(Args { folder: folder.clone(), checkout: None, typescript: false }).unwrap();
+        run(Args { folder: folder.clone(), checkout: None, typescript: false, on_sale: false })
+            .unwrap();
         let manifest = fs::read_to_string(folder.join("Cargo.toml")).unwrap();
         assert!(!manifest.contains(find_checkout(None).unwrap().to_str().unwrap()));
         assert!(folder.join("roost/crates/roost-sdk/Cargo.toml").is_file());

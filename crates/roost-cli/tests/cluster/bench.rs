@@ -47,6 +47,19 @@ async fn buyers_with_a_connection_and_a_token_each_get_right_answers() {
     connected.expect("each buyer has a connection");
 }
 
+#[cfg(feature = "typescript")]
+#[tokio::test]
+async fn the_typescript_on_sale_is_deployed_once_and_gives_right_answers() {
+    let cluster = Cluster::dev().await;
+    let load = "on-sale --typescript --rate 400 --objects 100 --seconds 2 --slow-links 0";
+    for more in ["", " --rough"] {
+        let report = bench(&cluster, &format!("{load}{more}")).await;
+        assert_eq!((&report["passed"], &report["language"]), (&true.into(), &"typescript".into()));
+    }
+    let objects = roost(&["list", "--dir", cluster.dir().to_str().unwrap()]).await.ok();
+    assert!(objects.contains("hall") && !objects.contains("seatmap"), "{objects}");
+}
+
 #[tokio::test]
 async fn a_trace_shows_every_step_of_a_write() {
     let cluster = Cluster::dev().await;

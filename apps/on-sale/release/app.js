@@ -1,0 +1,1121 @@
+(() => {
+  var __defProp = Object.defineProperty;
+  var __export = (target, all) => {
+    for (var name in all)
+      __defProp(target, name, { get: all[name], enumerable: true });
+  };
+
+  // roost-sdk/dist/src/host.js
+  var host = Reflect.get(globalThis, "__roost");
+  var UNLISTED = -1;
+
+  // roost-sdk/dist/src/web/console.js
+  function show(value) {
+    if (value instanceof Error)
+      return `${value}
+${value.stack}`;
+    if (typeof value !== "object")
+      return String(value);
+    try {
+      return JSON.stringify(value instanceof Map || value instanceof Set ? [...value] : value);
+    } catch {
+      return Object.prototype.toString.call(value);
+    }
+  }
+  function logger(level) {
+    return (...values) => host.log(level, values.map(show).join(" "));
+  }
+  var console2 = {
+    debug: logger("debug"),
+    log: logger("info"),
+    info: logger("info"),
+    warn: logger("warn"),
+    error: logger("error")
+  };
+
+  // roost-sdk/dist/src/web/events.js
+  var events_exports = {};
+  __export(events_exports, {
+    AbortController: () => AbortController2,
+    AbortSignal: () => AbortSignal,
+    Event: () => Event,
+    EventTarget: () => EventTarget
+  });
+  var Event = class {
+    type;
+    target = null;
+    constructor(type) {
+      this.type = type;
+    }
+  };
+  var EventTarget = class {
+    /** For each type of event, its listeners and whether each is to be called only once. */
+    #listeners = /* @__PURE__ */ new Map();
+    addEventListener(type, listener, options) {
+      if (options?.signal?.aborted)
+        return;
+      options?.signal?.addEventListener("abort", () => this.removeEventListener(type, listener));
+      const listeners = this.#listeners.get(type) ?? /* @__PURE__ */ new Map();
+      this.#listeners.set(type, listeners.set(listener, options?.once ?? false));
+    }
+    removeEventListener(type, listener) {
+      this.#listeners.get(type)?.delete(listener);
+    }
+    dispatchEvent(event) {
+      event.target = this;
+      for (const [listener, isOnce] of [...this.#listeners.get(event.type) ?? []]) {
+        if (isOnce)
+          this.removeEventListener(event.type, listener);
+        try {
+          if (typeof listener === "function")
+            listener.call(this, event);
+          else
+            listener.handleEvent(event);
+        } catch (error) {
+          console.error(error);
+        }
+      }
+      return true;
+    }
+  };
+  var AbortSignal = class extends EventTarget {
+    aborted = false;
+    reason;
+    onabort = null;
+    static timeout(milliseconds) {
+      const controller = new AbortController2();
+      const abort = () => controller.abort(new DOMException("the time ran out", "TimeoutError"));
+      setTimeout(abort, milliseconds);
+      return controller.signal;
+    }
+    throwIfAborted() {
+      if (this.aborted)
+        throw this.reason;
+    }
+  };
+  var AbortController2 = class {
+    signal = new AbortSignal();
+    abort(reason = new DOMException("it was aborted", "AbortError")) {
+      if (this.signal.aborted)
+        return;
+      Object.assign(this.signal, { aborted: true, reason });
+      const event = new Event("abort");
+      this.signal.dispatchEvent(event);
+      this.signal.onabort?.(event);
+    }
+  };
+
+  // roost-sdk/dist/src/web/fetch.js
+  var fetch_exports = {};
+  __export(fetch_exports, {
+    Request: () => Request2,
+    Response: () => Response2,
+    fetch: () => fetch2
+  });
+
+  // roost-sdk/dist/src/web/operations.js
+  var waiting = /* @__PURE__ */ new Map();
+  function completion(operation) {
+    return new Promise((resolve) => waiting.set(operation, resolve));
+  }
+  function cancel(operation) {
+    if (waiting.delete(operation))
+      host.cancel(operation);
+  }
+  function settle(operation, ...results) {
+    waiting.get(operation)?.(results);
+    waiting.delete(operation);
+  }
+
+  // roost-sdk/dist/src/web/fetch.js
+  function encode(body) {
+    if (body === null || body === void 0)
+      return [new Uint8Array()];
+    if (typeof body === "string")
+      return [new TextEncoder().encode(body), "text/plain;charset=UTF-8"];
+    if (body instanceof URLSearchParams) {
+      return [encode(body.toString())[0], "application/x-www-form-urlencoded;charset=UTF-8"];
+    }
+    if (body instanceof ArrayBuffer)
+      return [new Uint8Array(body).slice()];
+    if (!ArrayBuffer.isView(body))
+      throw new TypeError("a body is text, bytes or URLSearchParams");
+    return [new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice()];
+  }
+  var content = /* @__PURE__ */ Symbol();
+  var Body = class {
+    headers;
+    [content];
+    constructor(body, headers) {
+      const [bytes, type] = encode(body);
+      this[content] = bytes;
+      this.headers = new Headers(headers);
+      if (type && !this.headers.has("content-type"))
+        this.headers.set("content-type", type);
+    }
+    async bytes() {
+      return this[content].slice();
+    }
+    async arrayBuffer() {
+      return this[content].slice().buffer;
+    }
+    async text() {
+      return new TextDecoder().decode(this[content]);
+    }
+    async json() {
+      return JSON.parse(await this.text());
+    }
+  };
+  var Request2 = class _Request extends Body {
+    url;
+    method;
+    signal;
+    redirect;
+    constructor(input, init = {}) {
+      const base = input instanceof _Request ? input : void 0;
+      super(init.body ?? base?.[content], init.headers ?? base?.headers);
+      this.url = base?.url ?? new URL(String(input)).href;
+      this.method = (init.method ?? base?.method ?? "GET").toUpperCase();
+      this.signal = init.signal ?? base?.signal ?? new AbortController().signal;
+      this.redirect = init.redirect ?? base?.redirect ?? "manual";
+      if (init.integrity)
+        throw new TypeError("`integrity` is not supported");
+    }
+    clone() {
+      return new _Request(this);
+    }
+  };
+  var Response2 = class _Response extends Body {
+    status;
+    statusText;
+    url = "";
+    constructor(body, init = {}) {
+      super(body, init.headers);
+      this.status = init.status ?? 200;
+      this.statusText = init.statusText ?? "";
+      if (!(this.status >= 200 && this.status < 600))
+        throw new RangeError("a status is 200 to 599");
+    }
+    static json(value, init = {}) {
+      const headers = new Headers(init.headers);
+      if (!headers.has("content-type"))
+        headers.set("content-type", "application/json");
+      return new _Response(JSON.stringify(value), { ...init, headers });
+    }
+    static redirect(url, status = 302) {
+      return new _Response(null, { status, headers: { location: String(url) } });
+    }
+    get ok() {
+      return this.status < 300;
+    }
+    clone() {
+      return Object.assign(new _Response(this[content], this), { url: this.url });
+    }
+  };
+  var REDIRECTS = [301, 302, 303, 307, 308];
+  function fetch2(input, init) {
+    return new Promise((resolve, reject) => {
+      const request = new Request2(input, init);
+      const { method, url, headers, signal } = request;
+      signal.throwIfAborted();
+      const operation = host.fetch({ method, url, headers: [...headers] }, request[content]);
+      signal.addEventListener("abort", () => {
+        cancel(operation);
+        reject(signal.reason);
+      });
+      const respond = ([error, head, body]) => {
+        if (error !== void 0)
+          throw new TypeError(`fetch failed: ${error}`);
+        const response = Object.assign(new Response2(body, head), { url });
+        if (request.redirect !== "manual" && REDIRECTS.includes(response.status)) {
+          throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
+        }
+        return response;
+      };
+      completion(operation).then(respond).then(resolve, reject);
+    });
+  }
+
+  // roost-sdk/dist/src/web/locale.js
+  function guard(prototype, name, isSupported) {
+    const method = Reflect.get(prototype, name);
+    function guarded(...given) {
+      if (isSupported(given))
+        return method.apply(this, given);
+      throw new RangeError(`there is no \`Intl\`, so \`${name}\` takes no locale or options`);
+    }
+    Object.defineProperty(prototype, name, { value: guarded, writable: true, configurable: true });
+  }
+  var areLeftOut = (given) => given.every((it) => it === void 0);
+  for (const { prototype } of [Array, BigInt, Date, Number, Object.getPrototypeOf(Uint8Array)]) {
+    guard(prototype, "toLocaleString", areLeftOut);
+  }
+  for (const name of ["toLocaleDateString", "toLocaleTimeString"]) {
+    guard(Date.prototype, name, areLeftOut);
+  }
+  guard(String.prototype, "localeCompare", (given) => given.length < 2 || areLeftOut(given.slice(1)));
+  for (const name of ["toLocaleLowerCase", "toLocaleUpperCase"]) {
+    guard(String.prototype, name, ([locale]) => !/^(az|el|hy|lt|tr)\b/i.test(String(locale)));
+  }
+
+  // roost-sdk/dist/src/web/timers.js
+  var timers_exports = {};
+  __export(timers_exports, {
+    clearTimeout: () => clearTimeout,
+    setTimeout: () => setTimeout2
+  });
+  var timeouts = /* @__PURE__ */ new Set();
+  function setTimeout2(handler, milliseconds = 0, ...args) {
+    const timeout = host.sleep(milliseconds);
+    timeouts.add(timeout);
+    completion(timeout).then(() => timeouts.delete(timeout) && handler(...args)).catch(console.error);
+    return timeout;
+  }
+  function clearTimeout(timeout) {
+    if (timeouts.delete(timeout))
+      cancel(timeout);
+  }
+
+  // roost-sdk/dist/src/web/globals.js
+  Object.assign(globalThis, events_exports, fetch_exports, timers_exports, { console: console2, self: globalThis });
+  Math.random = host.random;
+
+  // roost-sdk/dist/src/types.js
+  function typeOfPart(type, whole, name) {
+    if (type.kind === "tuple")
+      return type.items[Number(name)];
+    const variants = type.variants;
+    const variant = variants?.find((it) => it.name === Reflect.get(whole, type.tag));
+    const members = variant?.members ?? type.members;
+    return members?.find((it) => it.name === name)?.value ?? (type.item ?? type.value);
+  }
+  function withNulls(type, value) {
+    if (type?.kind === "optional")
+      return withNulls(type.value, value) ?? null;
+    if (type?.kind === "with_default")
+      return withNulls(type.value, value);
+    if (value instanceof Map || value instanceof Set || typeof value === "number" && !Number.isFinite(value)) {
+      throw new TypeError(`an initial value or a default cannot hold ${value}`);
+    }
+    if (typeof value !== "object" || value === null)
+      return value;
+    const part = (name, it) => withNulls(type && typeOfPart(type, value, name), it);
+    if (Array.isArray(value))
+      return value.map((it, nth) => part(String(nth), it));
+    if (typeof Reflect.get(value, "toJSON") === "function")
+      return value;
+    return Object.fromEntries(Object.entries(value).map(([name, it]) => [name, part(name, it)]));
+  }
+  var listed = (members) => Object.entries(members).map(([name, value]) => ({ name, value }));
+  var t = {
+    boolean: () => ({ kind: "boolean" }),
+    /** A whole number that JavaScript holds exactly: one below 2⁵³ in size. */
+    int: (options = {}) => ({ kind: "int", ...options }),
+    /** A finite number. */
+    number: (bounds = {}) => ({ kind: "number", ...bounds }),
+    /** Its length is counted in Unicode code points. */
+    string: (length = {}) => ({ kind: "string", ...length }),
+    /** One of these strings. */
+    enum: (...words) => ({ kind: "enum", words }),
+    /** Any JSON value. The members of its objects come back sorted by name. */
+    json: () => ({ kind: "json" }),
+    /** It may be left out. JSON has `null` for that, and code sees `undefined`. */
+    optional: (value) => ({
+      kind: "optional",
+      value
+    }),
+    /**
+     * A member that reads as `fallback` where it is left out, as in rows that are older than it. If its
+     * type is optional, a member that is there as `undefined` is not left out: it is stored as null.
+     */
+    withDefault: (value, fallback) => ({
+      kind: "with_default",
+      value,
+      fallback: withNulls(value, fallback)
+    }),
+    array: (item2, length = {}) => ({
+      kind: "array",
+      item: item2,
+      ...length
+    }),
+    tuple: (...items) => ({ kind: "tuple", items }),
+    /** An object with any names. They come back sorted. */
+    record: (value) => ({
+      kind: "record",
+      value
+    }),
+    /** Members that are not listed are left out when a value is read or written. */
+    object: (members) => ({
+      kind: "object",
+      members: listed(members)
+    }),
+    /** What a list's `page` gives. */
+    page: (value) => {
+      const entries2 = t.array(t.object({ position: t.int(), mark: t.int(), value }));
+      return { kind: "object", members: listed({ length: t.int(), previous: t.int(), entries: entries2 }) };
+    },
+    /** One of several objects. Its member `tag` names which. */
+    union: (tag, variants) => ({
+      kind: "union",
+      tag,
+      variants: Object.entries(variants).map(([name, it]) => ({ name, members: listed(it) }))
+    })
+  };
+
+  // roost-sdk/dist/src/methods.js
+  var Refusal = class {
+    code;
+    detail;
+    constructor(code, detail = code) {
+      this.code = code;
+      this.detail = detail;
+    }
+    toString() {
+      return `Refusal ${this.code}: ${this.detail}`;
+    }
+  };
+  var Callable = class {
+    /** @internal */
+    place = UNLISTED;
+    /** @internal */
+    declared;
+    /** @internal */
+    handler;
+    constructor(declared, handler) {
+      this.declared = { returns: t.json(), ...declared, args: t.object(declared.args ?? {}) };
+      this.handler = handler;
+      if ("onLeave" in declared && !declared.onLeave) {
+        throw new TypeError("declare a method before the one that names it as `onLeave`");
+      }
+    }
+    /** @internal How the description of another method names this one. */
+    toJSON() {
+      return this.place;
+    }
+  };
+  var Method = class extends Callable {
+  };
+  var Callback = class extends Callable {
+  };
+  var Later = class {
+  };
+  var later = new Later();
+  var read = (options, handler) => new Method({ ...options, readOnly: true }, handler);
+  var write = (options, handler) => new Method({ ...options }, handler);
+  function callback(options, handler) {
+    const { returns = t.json() } = options;
+    const answers = options.returns !== void 0;
+    return new Callback({ ...options, returns, answers, allow: "internal" }, handler);
+  }
+  var Migration = class {
+    schema;
+    handler;
+    constructor(schema, handler) {
+      this.schema = schema;
+      this.handler = handler;
+    }
+  };
+  var Expiry = class {
+    milliseconds;
+    constructor(milliseconds) {
+      this.milliseconds = milliseconds;
+    }
+  };
+  function expireAfter(milliseconds) {
+    return new Expiry(milliseconds);
+  }
+
+  // roost-sdk/dist/src/state.js
+  var Field = class {
+    /** @internal */
+    place = UNLISTED;
+    /** @internal */
+    declared;
+    constructor(declared) {
+      this.declared = declared;
+    }
+  };
+  var Cell = class extends Field {
+    get() {
+      return host.get(this.place);
+    }
+    set(value) {
+      host.set(this.place, void 0, value);
+    }
+    /** Stores what `change` returns, and returns it. To clear an optional value, return `null`. */
+    update(change) {
+      const stored = this.get();
+      const value = change(stored);
+      if (value === void 0 && stored !== void 0) {
+        throw new TypeError("`update` got nothing back: return the new value, or `null` to clear it");
+      }
+      this.set(value);
+      return value;
+    }
+    /** Returns the value and frees its row, so the cell has its initial value again. */
+    take() {
+      const value = this.get();
+      host.remove(this.place);
+      return value;
+    }
+  };
+  function* entries(field, range) {
+    const { from, after, through, before, reverse = false } = range;
+    const [skipsStart, hasEnd] = [after !== void 0, through !== void 0];
+    const scan = host.scan(field.place, after ?? from, skipsStart, through ?? before, hasEnd);
+    for (; ; ) {
+      const entry = host.next(scan, reverse);
+      if (entry === void 0)
+        return;
+      yield entry;
+    }
+  }
+  var Table = class extends Field {
+    get(key) {
+      return host.get(this.place, key);
+    }
+    has(key) {
+      return host.has(this.place, key);
+    }
+    set(key, value) {
+      host.set(this.place, key, value);
+    }
+    /** Counts as a write even if the key is absent, since finding out would cost a read. */
+    delete(key) {
+      host.remove(this.place, key);
+    }
+    /** The entries in the range, in order, read as they are asked for. */
+    range(range = {}) {
+      return entries(this, range);
+    }
+    [Symbol.iterator]() {
+      return this.range();
+    }
+  };
+  var List = class extends Field {
+    get length() {
+      return host.length(this.place);
+    }
+    get(position) {
+      return position < 0 ? void 0 : host.get(this.place, position);
+    }
+    /** Appends the item and returns its position, counting from 0. */
+    push(item2) {
+      return host.push(this.place, item2);
+    }
+    /**
+     * Clients can follow the list through a read-only method that takes `from` and returns this. A
+     * negative `from` counts back from the end. With none, it gives the last few entries.
+     */
+    page(from) {
+      return host.page(this.place, from ?? null);
+    }
+    /** The items at position `from` and after, read as they are asked for. */
+    *range({ from = 0, reverse = false } = {}) {
+      for (const entry of entries(this, { from: Math.max(from, 0), reverse }))
+        yield entry[1];
+    }
+    [Symbol.iterator]() {
+      return this.range();
+    }
+  };
+  function cell(value, initial) {
+    return new Cell({ layout: { cell: withNulls(value, initial) ?? null }, value });
+  }
+  function table(key, value) {
+    return new Table({ layout: { table: key }, value });
+  }
+  function list(item2) {
+    return new List({ layout: "list", value: item2 });
+  }
+
+  // roost-sdk/dist/src/stub.js
+  var deliver = /* @__PURE__ */ Symbol();
+  var prototypes = /* @__PURE__ */ new Map();
+  function defineStub(target, methods) {
+    const functions = methods.map(([name, place2]) => {
+      function call(args = {}) {
+        return this[deliver](place2, args);
+      }
+      return [name, call];
+    });
+    prototypes.set(target, Object.fromEntries(functions));
+  }
+  function stub(target, to) {
+    const prototype = prototypes.get(target);
+    if (!prototype)
+      throw new TypeError(`the class \`${target.name}\` is not listed in the app`);
+    const made = Object.create(prototype);
+    made[deliver] = to;
+    return made;
+  }
+
+  // roost-sdk/dist/src/turn.js
+  var started = (then) => then?.declared.answers ? later : void 0;
+  var turn = {
+    get id() {
+      return host.fact("id");
+    },
+    get tenant() {
+      return host.fact("tenant");
+    },
+    get caller() {
+      return host.fact("caller");
+    },
+    get version() {
+      return host.fact("version");
+    },
+    get uniqueName() {
+      return host.fact("uniqueName");
+    },
+    get lives() {
+      return host.fact("lives");
+    },
+    get restoredFrom() {
+      return host.fact("restoredFrom");
+    },
+    setTimer: (name, at, method, args = {}) => host.setTimer(name, at, method.place, args),
+    cancelTimer: (name) => host.cancelTimer(name),
+    send: (to, id) => stub(to, (method, args) => host.send(method, id, args)),
+    ask: (to, id, then, context2 = {}) => stub(to, (method, args) => {
+      host.send(method, id, args, then.place, context2);
+      return started(then);
+    }),
+    run: (effect2, args, then, context2 = {}) => {
+      host.run(effect2.place, args, then?.place, context2);
+      return started(then);
+    },
+    broadcast: (topic2, event) => host.broadcast(topic2.place, event),
+    postpone: () => host.postpone(),
+    delete: () => host.deleteObject()
+  };
+
+  // roost-sdk/dist/src/route.js
+  var Problem = class extends Error {
+    status;
+    code;
+    detail;
+    /** `unknown` if a write may have taken effect. */
+    outcome = "not_applied";
+    retryable = false;
+    /** Of the object that refused. */
+    version;
+    constructor(status, code, detail) {
+      super(`${code}: ${detail}`);
+      this.status = status;
+      this.code = code;
+      this.detail = detail;
+    }
+  };
+
+  // roost-sdk/dist/src/guest/tasks.js
+  var ended;
+  function result() {
+    return ended?.();
+  }
+  async function start(run) {
+    try {
+      const results = await run();
+      ended = () => results;
+    } catch (error) {
+      ended = () => {
+        throw error;
+      };
+    }
+  }
+  function effectRunner({ handler }) {
+    return (args, key) => start(async () => [await handler(args, { key })]);
+  }
+  async function callObject(...call) {
+    const [problem, value] = await completion(host.call(...call));
+    if (!problem)
+      return value;
+    throw Object.assign(new Problem(problem.status, problem.code, problem.detail), problem);
+  }
+  function routeRunner({ handler }) {
+    return (head, bytes, body) => {
+      const { method, url, headers, params, caller, site, clientAddress } = head;
+      const edge = {
+        params,
+        body,
+        caller,
+        site,
+        clientAddress,
+        object: (target, id, { eachTime = false, ...options } = {}) => stub(target, (called, args) => callObject(called, id, args, options, eachTime)),
+        mintId: () => host.mintId()
+      };
+      return start(async () => {
+        try {
+          const request = new Request(url, { method, headers, body: bytes });
+          const response = await handler(request, edge);
+          if (!(response instanceof Response))
+            throw new TypeError("a route must return a Response");
+          const answer = { response: { status: response.status, headers: [...response.headers] } };
+          return [answer, await response.bytes()];
+        } catch (error) {
+          if (error instanceof Problem)
+            return [{ problem: { ...error } }];
+          throw error;
+        }
+      });
+    };
+  }
+
+  // roost-sdk/dist/src/guest/link.js
+  var Listing = class {
+    fields = [];
+    methods = [];
+    handlers = [];
+    migrations = [];
+    addClass(name, target) {
+      const stubs = [];
+      let migration2;
+      let expiry;
+      const instance = new target();
+      for (const [member, part] of Object.entries(instance)) {
+        const [path, names] = [`${name}.${member}`, { class: name, name: member }];
+        if (part instanceof Field) {
+          place(part, path, this.fields, names);
+        } else if (part instanceof Method || part instanceof Callback) {
+          place(part, path, this.methods, names);
+          this.handlers.push(synchronous(part.handler, path));
+          if (part instanceof Method)
+            stubs.push([member, part.place]);
+        } else if (part instanceof Migration && !migration2) {
+          migration2 = part;
+          synchronous(part.handler, path);
+        } else if (part instanceof Expiry && !expiry) {
+          expiry = part;
+        } else if (part instanceof Migration || part instanceof Expiry) {
+          throw new TypeError(`\`${path}\`: a class has one migration and one expiry at most`);
+        } else {
+          refuseState(path, part);
+        }
+      }
+      seal(name, instance, []);
+      for (let it = target; it !== Function.prototype; it = Object.getPrototypeOf(it)) {
+        seal(name, it, Object.entries(it).filter(([, value]) => value instanceof Object));
+      }
+      defineStub(target, stubs);
+      this.migrations.push(migration2?.handler);
+      const expireAfterMs = expiry && (expiry.milliseconds || 0);
+      return { name, schema: migration2?.schema ?? 1, expireAfterMs };
+    }
+  };
+  function refuseState(path, value) {
+    if (typeof value === "function")
+      return;
+    throw new TypeError(`\`${path}\` would be forgotten after each turn: make it a cell with a plain name, or a constant outside the class`);
+  }
+  function seal(name, holder, others) {
+    for (const [member, value] of [...host.privateFields(holder), ...others]) {
+      refuseState(`${name}.${member}`, value);
+    }
+    Object.freeze(holder);
+  }
+  var UNLIMITED = /* @__PURE__ */ new Map([
+    ["min", -Infinity],
+    ["max", Infinity],
+    ["expireAfterMs", Infinity],
+    ["keyLifetimeMs", Infinity],
+    ["maxAttempts", Infinity]
+  ]);
+  function refuseLostNumber(option, value) {
+    if (typeof value !== "number" || Number.isFinite(value) || UNLIMITED.get(option) === value) {
+      return value;
+    }
+    throw new RangeError(`\`${option}\` cannot be ${value}`);
+  }
+  function place(part, path, list2, names) {
+    if (part.place !== UNLISTED)
+      throw new TypeError(`\`${path}\` is listed in the app twice`);
+    part.place = list2.length;
+    list2.push({ ...part.declared, ...names });
+  }
+  function synchronous(handler, path) {
+    if (handler.constructor === Function)
+      return handler;
+    throw new TypeError(`\`${path}\` cannot be async: a turn never waits, so use an effect or \`ask\``);
+  }
+  function link(app2) {
+    if (!app2?.classes)
+      throw new TypeError("the entry file must `export default app({ classes })`");
+    const listing = new Listing();
+    const classes = Object.entries(app2.classes).map(([name, it]) => listing.addClass(name, it));
+    const { effects = [], routes = [], hosts = [] } = app2;
+    const listedEffects = [];
+    for (const effect2 of effects)
+      place(effect2, effect2.name, listedEffects, {});
+    const { fields, methods, handlers, migrations } = listing;
+    return {
+      description: JSON.stringify({
+        classes,
+        fields,
+        methods,
+        effects: listedEffects,
+        routes: routes.map((route2) => route2.declared),
+        hosts
+      }, refuseLostNumber),
+      methods: handlers,
+      migrations,
+      effects: effects.map(effectRunner),
+      routes: routes.map(routeRunner),
+      turn,
+      later,
+      isRefusal: (thrown) => thrown instanceof Refusal,
+      settle,
+      result
+    };
+  }
+
+  // roost-sdk/dist/src/app.js
+  function app(parts) {
+    return parts;
+  }
+
+  // roost-sdk/dist/src/effect.js
+  var Effect = class extends Callable {
+    name;
+    constructor(options, handler) {
+      const timeoutMs = Number.isFinite(options.timeoutMs ?? 0) ? options.timeoutMs : 0;
+      super({ ...options, timeoutMs }, handler);
+      this.name = options.name;
+    }
+  };
+  function effect(options, handler) {
+    return new Effect(options, handler);
+  }
+  function secret(name) {
+    return host.secret(name);
+  }
+
+  // src/basket.ts
+  var MONTH_MS = 30 * 24 * 60 * 6e4;
+  var item = t.string({ min: 1, max: 64 });
+  var Basket = class {
+    expiry = expireAfter(MONTH_MS);
+    lines = table(t.string(), t.int());
+    add = write(
+      { args: { item, qty: t.int({ min: 1, max: 100 }) }, allow: "owner" },
+      ({ item: item2, qty }) => this.lines.set(item2, (this.lines.get(item2) ?? 0) + qty)
+    );
+    remove = write({ args: { item }, allow: "owner" }, ({ item: item2 }) => {
+      if (this.lines.has(item2)) this.lines.delete(item2);
+    });
+    items = read({ allow: "owner" }, () => Object.fromEntries(this.lines));
+  };
+
+  // src/types.ts
+  var buyer = t.string({ min: 1, max: 128 });
+  var seat = t.int({ min: 0 });
+  var seats = t.array(seat, { min: 1, max: 20 });
+  var card = t.string({ min: 1, max: 128 });
+
+  // src/hall.ts
+  var LONGEST_HOLD_MS = 10 * 6e4;
+  var LARGEST_CHART = 2e3;
+  var terms = {
+    seats: t.int({ min: 1 }),
+    price_cents: t.withDefault(t.int({ min: 1 }), 4500),
+    /** The most seats that one buyer may have. */
+    per_buyer: t.optional(t.int({ min: 1 })),
+    /** Whether buyers must come through the waiting room. */
+    has_room: t.withDefault(t.boolean(), false)
+  };
+  var state = t.enum("held", "reserved", "sold");
+  var ownSeats = { args: { buyer, seats }, allow: { user: "buyer" } };
+  var ordersSeats = { args: { order: t.string(), buyer, seats }, allow: "internal" };
+  var Hall = class {
+    terms = cell(t.optional(t.object(terms)), void 0);
+    totals = cell(t.object({ taken: t.int(), sold: t.int() }), { taken: 0, sold: 0 });
+    /** A seat with no claim is free. */
+    claims = table(t.int(), t.object({ state, buyer: t.string(), order: t.optional(t.string()) }));
+    seatsByBuyer = table(t.string(), t.array(t.int()));
+    /** Those whom the waiting room has let in. */
+    guests = table(t.string(), t.boolean());
+    create = write({ args: terms }, (terms2) => {
+      if (this.terms.get()) throw new Refusal("exists");
+      this.terms.set(terms2);
+    });
+    welcome = write(
+      { args: { buyer }, allow: "internal" },
+      ({ buyer: buyer2 }) => this.guests.set(buyer2, true)
+    );
+    hold = write(
+      { ...ownSeats, args: { buyer, seats, ttl_ms: t.int({ min: 1, max: LONGEST_HOLD_MS }) } },
+      ({ buyer: buyer2, seats: seats2, ttl_ms }, turn2) => {
+        const { per_buyer = Infinity, has_room } = this.termsFor(seats2);
+        if (has_room && !this.guests.has(buyer2)) {
+          throw new Refusal("not_admitted", "it is not your turn yet");
+        }
+        for (const seat2 of seats2) {
+          if (this.claims.has(seat2)) throw new Refusal("taken", "that seat is taken");
+          this.claims.set(seat2, { state: "held", buyer: buyer2 });
+          turn2.setTimer(`hold ${seat2}`, Date.now() + ttl_ms, this.lapse, { buyer: buyer2, seat: seat2 });
+        }
+        const own = [...this.seatsOf(buyer2), ...seats2];
+        if (own.length > per_buyer) {
+          throw new Refusal("too_many", `a buyer may have ${per_buyer} seats`);
+        }
+        this.seatsByBuyer.set(buyer2, own);
+        this.count({ taken: seats2.length });
+      }
+    );
+    lapse = write(
+      { args: { buyer, seat }, allow: "internal" },
+      ({ buyer: buyer2, seat: seat2 }) => this.free(buyer2, [seat2])
+    );
+    release = write(ownSeats, ({ buyer: buyer2, seats: seats2 }, turn2) => {
+      this.endHolds(buyer2, seats2, turn2);
+      this.free(buyer2, seats2);
+    });
+    /** The box office's way to sell, with no card. Only servers may call it. */
+    buy = write({ args: { buyer, seats } }, ({ buyer: buyer2, seats: seats2 }, turn2) => {
+      this.endHolds(buyer2, seats2, turn2);
+      this.sell(buyer2, seats2);
+    });
+    /** Keeps held seats for an order until it confirms or cancels, and gives their price in cents. */
+    reserve = write({ ...ordersSeats, returns: t.int() }, ({ order, buyer: buyer2, seats: seats2 }, turn2) => {
+      this.endHolds(buyer2, seats2, turn2);
+      for (const seat2 of seats2) this.claims.set(seat2, { state: "reserved", buyer: buyer2, order });
+      return seats2.length * this.termsFor(seats2).price_cents;
+    });
+    confirm = write(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
+      if (!this.isReserved(order, seats2)) throw new Refusal("not_reserved");
+      this.sell(buyer2, seats2, order);
+    });
+    cancel = write(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
+      if (this.isReserved(order, seats2)) this.free(buyer2, seats2);
+    });
+    /** Held seats include the reserved ones. */
+    counts = read({ allow: "users" }, () => {
+      const { taken, sold } = this.totals.get();
+      return { free: (this.terms.get()?.seats ?? 0) - taken, held: taken - sold, sold };
+    });
+    /** It names the buyer, so only servers may call it. */
+    seat = read({ args: { seat } }, ({ seat: seat2 }) => {
+      this.termsFor([seat2]);
+      const claim = this.claims.get(seat2);
+      if (!claim) return { state: "free", buyer: null };
+      return { state: claim.state === "sold" ? "sold" : "held", buyer: claim.buyer };
+    });
+    /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. */
+    chart = read(
+      { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "users" },
+      ({ first, count }) => {
+        const end = Math.min(first + count, this.termsFor([first]).seats);
+        const letters = new Array(end - first).fill(".");
+        for (const [seat2, { state: state2 }] of this.claims.range({ from: first, before: end })) {
+          letters[seat2 - first] = state2 === "sold" ? "s" : "h";
+        }
+        return letters.join("");
+      }
+    );
+    mine = read({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
+      const { has_room, price_cents } = this.termsFor([]);
+      return {
+        may_hold: !has_room || this.guests.has(buyer2),
+        price_cents,
+        seats: this.seatsOf(buyer2).map((seat2) => ({ seat: seat2, state: this.claims.get(seat2)?.state }))
+      };
+    });
+    termsFor(seats2) {
+      const terms2 = this.terms.get();
+      if (!terms2 || seats2.some((seat2) => seat2 >= terms2.seats)) throw new Refusal("no_such_seat");
+      return terms2;
+    }
+    seatsOf(buyer2) {
+      return this.seatsByBuyer.get(buyer2) ?? [];
+    }
+    isReserved(order, seats2) {
+      return seats2.every((seat2) => {
+        const claim = this.claims.get(seat2);
+        return claim?.state === "reserved" && claim.order === order;
+      });
+    }
+    endHolds(buyer2, seats2, turn2) {
+      if (new Set(seats2).size < seats2.length) throw new Refusal("repeated_seat");
+      for (const seat2 of seats2) {
+        const claim = this.claims.get(seat2);
+        if (claim?.state !== "held" || claim.buyer !== buyer2) {
+          throw new Refusal("not_held", "you do not hold that seat");
+        }
+        turn2.cancelTimer(`hold ${seat2}`);
+      }
+    }
+    sell(buyer2, seats2, order) {
+      for (const seat2 of seats2) this.claims.set(seat2, { state: "sold", buyer: buyer2, order });
+      this.count({ sold: seats2.length });
+    }
+    free(buyer2, seats2) {
+      for (const seat2 of seats2) this.claims.delete(seat2);
+      const left = this.seatsOf(buyer2).filter((seat2) => !seats2.includes(seat2));
+      if (left.length > 0) this.seatsByBuyer.set(buyer2, left);
+      else this.seatsByBuyer.delete(buyer2);
+      this.count({ taken: -seats2.length });
+    }
+    count({ taken = 0, sold = 0 }) {
+      this.totals.update((totals) => ({ taken: totals.taken + taken, sold: totals.sold + sold }));
+    }
+  };
+
+  // src/lounge.ts
+  var post = { user: buyer, text: t.string({ min: 1, max: 280 }) };
+  var Lounge = class {
+    posts = list(t.object(post));
+    /** Gives the post's position. */
+    post = write(
+      { args: post, returns: t.int(), allow: { user: "user" } },
+      (post2) => this.posts.push(post2)
+    );
+    /** Oldest first. */
+    recent = read({ args: { limit: t.int({ min: 1, max: 1e3 }) }, allow: "users" }, ({ limit }) => [
+      ...this.posts.range({ from: this.posts.length - limit })
+    ]);
+  };
+
+  // src/payments.ts
+  var PAID = 200;
+  var DECLINED = 402;
+  var charge = effect(
+    { name: "charge", args: { order: t.string(), card, cents: t.int() }, returns: t.boolean() },
+    async (args) => await askBank("charges", args, [PAID, DECLINED]) === PAID
+  );
+  var refund = effect(
+    { name: "refund", args: { order: t.string() }, maxAttempts: Infinity },
+    async (args) => {
+      await askBank("refunds", args, [PAID]);
+    }
+  );
+  async function askBank(path, body, answers) {
+    const { status } = await fetch(`${secret("BANK_URL")}/${path}`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${secret("BANK_KEY")}`, "content-type": "application/json" },
+      body: JSON.stringify(body)
+    });
+    if (!answers.includes(status)) throw new Error(`the bank answered ${status}`);
+    return status;
+  }
+
+  // src/order.ts
+  var stage = t.enum(
+    "reserving",
+    "paying",
+    "sold",
+    "not_held",
+    "declined",
+    "refunding",
+    "refunded"
+  );
+  var purchase = { hall: t.string({ min: 1, max: 128 }), seats };
+  var context = { ...purchase, buyer: t.string() };
+  var Order = class {
+    stage = cell(t.optional(stage), void 0);
+    /** For the books. */
+    purchase = cell(t.optional(t.object({ ...purchase, cents: t.int() })), void 0);
+    start = write({ args: { ...purchase, card }, allow: "owner" }, (args, turn2) => {
+      if (this.stage.get()) throw new Refusal("started");
+      const buyer2 = /^(.+)~/s.exec(turn2.id)?.[1];
+      if (!buyer2) throw new Refusal("no_buyer", "an order's id starts with its buyer's name and `~`");
+      this.stage.set("reserving");
+      turn2.ask(Hall, args.hall, this.reserved, { ...args, buyer: buyer2 }).reserve({ order: turn2.id, buyer: buyer2, seats: args.seats });
+    });
+    reserved = callback(
+      { args: { ...context, card }, outcome: t.int() },
+      ({ hall, seats: seats2, buyer: buyer2, card: card2, outcome }, turn2) => {
+        this.stage.set(outcome.ok ? "paying" : "not_held");
+        if (!outcome.ok) return;
+        const cents = outcome.value;
+        this.purchase.set({ hall, seats: seats2, cents });
+        turn2.run(charge, { order: turn2.id, card: card2, cents }, this.charged, { hall, seats: seats2, buyer: buyer2 });
+      }
+    );
+    charged = callback(
+      { args: context, outcome: t.boolean() },
+      ({ hall, seats: seats2, buyer: buyer2, outcome }, turn2) => {
+        const claim = { order: turn2.id, buyer: buyer2, seats: seats2 };
+        if (outcome.ok && outcome.value) {
+          turn2.ask(Hall, hall, this.confirmed).confirm(claim);
+          return;
+        }
+        turn2.send(Hall, hall).cancel(claim);
+        if (outcome.ok) this.stage.set("declined");
+        else this.payBack(turn2);
+      }
+    );
+    confirmed = callback({ outcome: t.json() }, ({ outcome }, turn2) => {
+      if (outcome.ok) this.stage.set("sold");
+      else this.payBack(turn2);
+    });
+    refunded = callback({ outcome: t.json() }, ({ outcome }, turn2) => {
+      if (outcome.ok) this.stage.set("refunded");
+      else this.payBack(turn2);
+    });
+    status = read({ allow: "owner" }, () => ({ stage: this.stage.get(), ...this.purchase.get() }));
+    payBack(turn2) {
+      this.stage.set("refunding");
+      turn2.run(refund, { order: turn2.id }, this.refunded);
+    }
+  };
+
+  // src/room.ts
+  var line = t.object({ joined: t.int(), admitted: t.int() });
+  var Room = class {
+    line = cell(line, { joined: 0, admitted: 0 });
+    positions = table(t.string(), t.int());
+    /** Gives the buyer's position, counting from 0. It is the same if they join again. */
+    join = write({ args: { buyer }, returns: t.int(), allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
+      const known = this.positions.get(buyer2);
+      if (known !== void 0) return known;
+      const { joined, admitted } = this.line.get();
+      this.positions.set(buyer2, joined);
+      this.line.set({ joined: joined + 1, admitted });
+      return joined;
+    });
+    /** Admits the next in line, and gives how many are admitted in all. */
+    admit = write(
+      { args: { count: t.int({ min: 0 }) }, returns: t.int() },
+      ({ count }) => this.advance(count)
+    );
+    /** Admits this many each second from now on. Zero stops the line. */
+    pace = write({ args: { per_second: t.int({ min: 0 }) } }, ({ per_second }, turn2) => {
+      this.advance(per_second);
+      if (per_second === 0) turn2.cancelTimer("pace");
+      else turn2.setTimer("pace", Date.now() + 1e3, this.pace, { per_second });
+    });
+    /** Tells the hall that this buyer's turn has come. It may be repeated. */
+    enter = write({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }, turn2) => {
+      if (!this.placeOf(buyer2)?.admitted)
+        throw new Refusal("not_admitted", "it is not your turn yet");
+      turn2.send(Hall, turn2.id).welcome({ buyer: buyer2 });
+    });
+    /** A crowd should watch this and not `position`, since one answer serves everybody. */
+    progress = read({ returns: line, allow: "users" }, () => this.line.get());
+    position = read(
+      { args: { buyer }, allow: { user: "buyer" } },
+      ({ buyer: buyer2 }) => this.placeOf(buyer2)
+    );
+    advance(count) {
+      const { joined, admitted } = this.line.get();
+      const next = Math.min(joined, admitted + count);
+      if (next > admitted) this.line.set({ joined, admitted: next });
+      return next;
+    }
+    placeOf(buyer2) {
+      const position = this.positions.get(buyer2);
+      if (position === void 0) return null;
+      return { position, admitted: position < this.line.get().admitted };
+    }
+  };
+
+  // src/app.ts
+  var app_default = app({
+    classes: { room: Room, hall: Hall, order: Order, basket: Basket, lounge: Lounge },
+    effects: [charge, refund],
+    // The mock bank's. Put your own bank's here.
+    hosts: ["127.0.0.1"]
+  });
+
+  // <stdin>
+  globalThis.__roostApp = link(app_default);
+})();
