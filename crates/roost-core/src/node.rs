@@ -484,6 +484,7 @@ impl Node {
                 }
                 (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
                 (_, Message::Load(report)) => runners.shared.on_load_report(cx, report),
+                (_, Message::HotSpots(spots)) => runners.shared.on_hot_spots(cx, spots),
                 (_, Message::Behind(shard, wait)) => router.on_behind(cx, shard, wait),
                 (_, Message::Balance(report)) => router.on_balance(cx, report),
                 (_, Message::Broadcast(events)) => {

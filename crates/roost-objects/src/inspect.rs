@@ -252,7 +252,7 @@ impl Owner<'_> {
             MoveReason::Birth => "birth".to_owned(),
             MoveReason::Order => "requested".to_owned(),
             MoveReason::Rebalance => "rebalance: back to its lane".to_owned(),
-            MoveReason::Overload => "overload: its node was too busy".to_owned(),
+            MoveReason::Overload => "load: away from other hot objects".to_owned(),
             MoveReason::Demand(evidence) => {
                 let kind = match evidence.follows {
                     true => "demand",

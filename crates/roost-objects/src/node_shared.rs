@@ -9,7 +9,7 @@ use crate::dedup::LogAges;
 use crate::directory::Bulletins;
 use crate::messages::EffectTicket;
 use crate::migration::MigrationBudget;
-use crate::placement::{Load, LoadReport};
+use crate::placement::{HotSpot, Load, LoadReport};
 use crate::tasks::{EffectLoad, EffectPlaces};
 use crate::txn::OwnerOutputs;
 
@@ -23,6 +23,10 @@ pub struct NodeShared {
 }
 
 impl NodeShared {
+    pub fn count_runner(&self) {
+        self.budget.lock().runners += 1;
+    }
+
     pub fn limit_effects(&self, at_once: usize) {
         self.effects.lock().limit = Some(at_once);
     }
@@ -47,6 +51,11 @@ impl NodeShared {
                 out.tell_load(node, report);
             }
         }
+    }
+
+    pub fn on_hot_spots(&self, cx: &Context, spots: Vec<HotSpot>) {
+        let known = &mut self.budget.lock().hot_spots;
+        spots.into_iter().for_each(|spot| _ = known.note(cx.now.instant, spot));
     }
 
     pub fn on_load_report(&self, cx: &Context, report: LoadReport) {

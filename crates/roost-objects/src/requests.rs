@@ -390,6 +390,8 @@ impl Owner<'_> {
         {
             self.migrations().follow_demand(object, origin, delivery);
             self.migrations().return_to_lane(object);
+            let took = self.txn.cx.now.instant - serving.began;
+            self.migrations().spread_if_hot(object, took);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
             relist_resident(&mut self.txn, &self.node.bulletins, object, hints.origin);

@@ -36,6 +36,7 @@ struct Port {
 
 impl Ports {
     pub fn add(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.shared.count_runner();
         let runner = Runner::new(shards.add_runner(), cx, Arc::clone(&self.shared));
         let (runner, clock) = (Arc::new(Mutex::new(runner)), CopyMark::default());
         self.ports.push(Port {

@@ -16,7 +16,7 @@ pub enum MoveReason {
     Demand(Evidence),
     /// A person asked for it.
     Order,
-    /// Its node had too much to do.
+    /// It shared its shard or its node with other hot objects.
     Overload,
     /// Another node of its site has its lane.
     Rebalance,

@@ -9,7 +9,7 @@ use roost_types::time::Instant;
 use super::precopy::AbortReason;
 use super::ration::Ration;
 use crate::object::Allowance;
-use crate::placement::Loads;
+use crate::placement::{HotSpots, Loads};
 
 /// Moves in flight from one node, not counting those that a person asked for.
 const MAX_TRANSFERS: usize = 32;
@@ -24,6 +24,9 @@ pub struct MigrationBudget {
     aborts: VecDeque<(ObjectKey, AbortReason)>,
     rebalance_at: Instant,
     pub loads: Loads,
+    pub hot_spots: HotSpots,
+    /// How many of the node's shards can run at once, at most.
+    pub runners: usize,
     pub(super) ration: Ration,
     reservations: Allowance,
 }
@@ -42,12 +45,18 @@ impl MigrationBudget {
         self.abort_reason(key) != Some(AbortReason::TooCostly) && self.ration.admits(now)
     }
 
-    pub fn may_rebalance(&self, now: Instant) -> bool {
-        self.rebalance_at <= now
+    /// The same for a hot object, which cannot wait for the last move to be paid off: it only grows.
+    pub fn admits_hot(&mut self, now: Instant, key: &ObjectKey) -> bool {
+        !matches!(self.abort_reason(key), Some(AbortReason::TooCostly | AbortReason::Outrun))
+            && self.ration.admits_on_credit(now)
     }
 
-    pub fn count_rebalance(&mut self, now: Instant) {
-        self.rebalance_at = now + REBALANCE_PACE;
+    pub fn admits_rebalance(&mut self, now: Instant) -> bool {
+        let is_due = self.rebalance_at <= now;
+        if is_due {
+            self.rebalance_at = now + REBALANCE_PACE;
+        }
+        is_due
     }
 
     pub fn allows_reservation(&mut self, now: Instant) -> bool {

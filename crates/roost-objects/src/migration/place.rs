@@ -123,22 +123,33 @@ impl Migrations<'_, '_> {
 
     /// When a site gains or loses a node, its lanes are reassigned. Objects follow as they are
     /// used, so idle ones cost nothing. In the same way Roost's own enter a wide shard, and others leave it.
-    pub fn return_to_lane(&mut self, object: &Object) {
-        let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
-        if object.life != Life::Here || !self.budget.lock().may_rebalance(now.instant) {
+    pub fn return_to_lane(&mut self, object: &mut Object) {
+        if object.life != Life::Here || object.demand.keeps_off_lane {
             return;
         }
-        let site = if object.header.pinned { self.founding_site() } else { self.txn.site() };
+        let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
         let home = if map.keeps_wide(&object.key) {
             Some(map.registrar(Slot::of(&object.key))).filter(|&home| home != self.txn.shard)
         } else {
+            let site = match object.header.pinned {
+                true => self.founding_site_of(self.txn.shard),
+                false => self.txn.site(),
+            };
             let anchor = map.shard(self.txn.shard).anchor;
+            // This runs for each call, and most sites have one node.
+            if !self.txn.is_wide() && map.site(site).nodes == [anchor] {
+                return;
+            }
             shard_in(map, site, &object.key, &object.header.confined_to)
                 .filter(|&home| map.shard(home).anchor != anchor || self.txn.is_wide())
         };
-        let Some(home) = home else { return };
-        self.budget.lock().count_rebalance(now.instant);
-        if self.may_move(object) && !self.channels.is_stalled(home) {
+        let Some(home) = home.filter(|_| self.budget.lock().admits_rebalance(now.instant)) else {
+            return;
+        };
+        object.demand.keeps_off_lane =
+            map.shard_site(home) == self.txn.site() && self.has_left_lane_for_heat(object);
+        if !object.demand.keeps_off_lane && self.may_move(object) && !self.channels.is_stalled(home)
+        {
             self.begin_transfer(
                 object,
                 Destination::new(home, MoveReason::Rebalance, &object.header),
@@ -148,9 +159,9 @@ impl Migrations<'_, '_> {
 
     /// The site that the shard was made for, which is that of its objects' pins. A site that loses
     /// its last node leaves its shards to a neighbour for good.
-    fn founding_site(&self) -> SiteId {
+    pub(super) fn founding_site_of(&self, shard: ShardId) -> SiteId {
         let map = &self.txn.cx.map;
-        map.node(map.shard(self.txn.shard).founders[0]).site
+        map.node(map.shard(shard).founders[0]).site
     }
 
     /// Tells the nodes of these sites where the object has gone, once its departure is committed.
@@ -261,7 +272,7 @@ impl Migrations<'_, '_> {
         let pinned = placement.pin.unwrap_or(object.header.pinned);
         let is_new_pin = pinned && (placement.site.is_some() || !object.header.pinned);
         // In a shard that was made for another site, a pin would mean that one.
-        let must_leave = is_new_pin && self.founding_site() != here;
+        let must_leave = is_new_pin && self.founding_site_of(self.txn.shard) != here;
         let shard = match placement.site {
             None if self.txn.is_wide() => {
                 [here].iter().chain(&map.site(here).nearest).find_map(|&site| shard_for(site))

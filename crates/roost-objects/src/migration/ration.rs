@@ -27,11 +27,19 @@ pub struct Ration {
 impl Ration {
     /// Whether a move may begin now. If so, it is charged.
     pub fn admits(&mut self, now: Instant) -> bool {
-        let is_paid = self.budget.is_full(now);
-        if is_paid {
+        self.admit_if(now, self.budget.is_full(now))
+    }
+
+    /// The same while it owes so little that such a move could still end.
+    pub fn admits_on_credit(&mut self, now: Instant) -> bool {
+        self.admit_if(now, self.budget.debt(now) < MAX_DEBT / 2)
+    }
+
+    fn admit_if(&mut self, now: Instant, may_begin: bool) -> bool {
+        if may_begin {
             self.charge(now, LEAST_COST);
         }
-        is_paid
+        may_begin
     }
 
     pub fn charge(&mut self, now: Instant, cost: Duration) {

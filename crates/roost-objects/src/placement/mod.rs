@@ -9,11 +9,12 @@
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 //!
 //! A node's `load` is part of the cost, so objects keep off a neighbour that is filling, and leave
-//! their own node when it is.
+//! their own node when it is. Within a site, their `heat` keeps the hottest apart.
 
 mod challenge;
 mod cost;
 mod effort;
+mod heat;
 mod hysteresis;
 mod load;
 mod settling;
@@ -29,6 +30,8 @@ use serde::{Deserialize, Serialize};
 use challenge::Challenge;
 pub use cost::write_time;
 pub use effort::{Effort, Efforts, Load};
+use heat::HeatMeter;
+pub use heat::{HotSpot, HotSpots};
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
 pub use load::{LoadReport, Loads};
@@ -116,6 +119,9 @@ pub struct Demand {
     challenge: Option<Box<Challenge>>,
     /// `None` until a challenge convinces. The object's [`Hysteresis`] says it meanwhile.
     wait: Option<Wait>,
+    pub heat: HeatMeter,
+    /// It has been found to be out of its lane for its heat, so that need not be looked up again.
+    pub keeps_off_lane: bool,
 }
 
 impl Demand {
@@ -166,7 +172,8 @@ impl Demand {
         self.follow(situation, now).or_else(|| self.settle(situation, now)).unwrap_or(Advice::Wait)
     }
 
-    fn is_challenged(&self) -> bool {
+    /// Whether its demand seems to have gone elsewhere.
+    pub fn is_challenged(&self) -> bool {
         self.challenge.as_ref().is_some_and(|challenge| challenge.has_convinced())
     }
 

@@ -12,7 +12,7 @@ use roost_types::wire::broadcast::Broadcast;
 use roost_types::wire::objects::{EntryStamp, Epoch, OwnerMessage, OwnerPayload};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
-use roost_types::wire::{Address, LoadReport, Message};
+use roost_types::wire::{Address, HotSpot, LoadReport, Message};
 
 use crate::messages::EffectTicket;
 
@@ -118,6 +118,10 @@ impl OwnerOutputs {
 
     pub(crate) fn tell_load(&mut self, node: NodeId, report: LoadReport) {
         self.messages.push((Address::Node(node), Message::Load(report)));
+    }
+
+    pub(crate) fn tell_hot_spots(&mut self, node: NodeId, spots: Vec<HotSpot>) {
+        self.messages.push((Address::Node(node), Message::HotSpots(spots)));
     }
 }
 

@@ -40,6 +40,7 @@ mod held_back;
 mod holds;
 mod hot_objects;
 mod hot_sessions;
+mod hot_spots;
 mod inherited_mail;
 mod joins;
 mod kept_time;

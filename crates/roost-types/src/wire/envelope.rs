@@ -82,6 +82,7 @@ impl Envelope {
                     message,
                     Message::Residents(_)
                         | Message::Load(_)
+                        | Message::HotSpots(_)
                         | Message::Behind(..)
                         | Message::Balance(_)
                 )

@@ -117,6 +117,8 @@ pub enum Message {
     SnapshotUnder(DeployNumber, SnapshotMessage),
     /// From wire version 6 on.
     Broadcast(Box<broadcast::Broadcast>),
+    /// To the other nodes of the sender's site, while it has any. From wire version 8 on.
+    HotSpots(Vec<HotSpot>),
 }
 
 impl Message {
@@ -129,6 +131,7 @@ impl Message {
             | Self::CommitNews(_)
             | Self::Located(..)
             | Self::Load(_)
+            | Self::HotSpots(_)
             | Self::Link(_)
             | Self::Behind(..)
             | Self::Balance(_)
@@ -167,6 +170,16 @@ impl Message {
 pub struct LoadReport {
     pub node: NodeId,
     pub wait: Duration,
+}
+
+/// An object whose calls take a large share of a thread.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HotSpot {
+    /// Its key's hash.
+    pub object: u64,
+    pub shard: ShardId,
+    /// That share.
+    pub heat: f32,
 }
 
 /// Between nearby nodes, while one of them is strained or has given shards away.

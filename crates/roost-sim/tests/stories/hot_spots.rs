@@ -1,0 +1,89 @@
+//! Hot objects whose ids all hash to one shard.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use roost_core::cluster::Topology;
+use roost_core::ids::{NodeId, ShardId};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, ms, secs};
+
+/// Of each object. The simulator's handlers take no time, so only its calls make an object hot.
+const HOT_RATE: u32 = 16_000;
+
+struct Sale {
+    sim: Sim,
+    objects: Vec<Object>,
+}
+
+impl Sale {
+    fn new(objects: usize, nodes_per_site: u16, shard_threads: usize) -> Self {
+        let world = Topology::parse(include_str!("../../../../topologies/one-metro.json"));
+        let mut sim = Sim::threaded(Seed(7), &world.unwrap(), nodes_per_site, shard_threads);
+        let site = sim.site("nyc1");
+        let shard = sim.map().site(site).shards.first().copied();
+        let all = (0..).map(|nth| Object::new(Class::Register, &format!("r{nth}@nyc1")));
+        let objects = all.filter(|it| sim.map().home_shard(site, &it.key) == shard).take(objects);
+        let objects = Vec::from_iter(objects);
+        for object in &objects {
+            sim.call(sim.node("nyc1"), object, Call::Put { value: 0 }).expect("it is born");
+        }
+        Self { sim, objects }
+    }
+
+    /// One call in eight writes. Every call must be answered. Returns the moves.
+    fn call(&mut self, span: Duration, rate: u32) -> u64 {
+        let Self { sim, objects } = self;
+        let (gateway, moves) = (sim.node("nyc1"), sim.total(|counters| counters.moves));
+        let mut clients = Vec::new();
+        for _ in 0..span.as_millis() {
+            for nth in 0..rate / 1000 {
+                for object in &*objects {
+                    let value = sim.now().as_micros() as u64 + u64::from(nth);
+                    let call = if nth % 8 == 0 { Call::Put { value } } else { Call::Get };
+                    clients.push(sim.begin(gateway, Ask::new(object, call)));
+                }
+            }
+            sim.run_for(ms(1));
+        }
+        for client in clients {
+            assert!(sim.wait_for(client).is_some_and(|it| it.answer.is_ok()));
+        }
+        sim.total(|counters| counters.moves) - moves
+    }
+
+    /// How many shards hold them, and how many nodes.
+    fn spread(&self) -> (usize, usize) {
+        let places = self.objects.iter().map(|it| self.sim.holding_lease(&it.key).unwrap());
+        let (shards, nodes): (BTreeSet<ShardId>, BTreeSet<NodeId>) = places.unzip();
+        assert!(nodes.iter().all(|&node| self.sim.site_of(node) == self.sim.site("nyc1")));
+        (shards.len(), nodes.len())
+    }
+}
+
+#[test]
+fn hot_objects_each_get_a_shard_of_their_node_and_stay_there() {
+    let mut sale = Sale::new(3, 1, 3);
+    assert_eq!(sale.call(ms(500), HOT_RATE), 2);
+    assert_eq!(sale.spread(), (3, 1));
+    assert_eq!(sale.call(ms(700), HOT_RATE), 0);
+}
+
+#[test]
+fn hot_objects_each_get_a_node_of_their_site_and_stay_there_as_they_cool() {
+    let mut sale = Sale::new(3, 3, 0);
+    assert_eq!(sale.call(ms(500), HOT_RATE), 2);
+    assert_eq!(sale.spread(), (3, 3));
+    assert_eq!(sale.call(ms(700), HOT_RATE) + sale.call(secs(1), 1000), 0);
+}
+
+#[test]
+fn more_hot_objects_than_nodes_come_to_rest() {
+    let mut sale = Sale::new(3, 2, 0);
+    assert_eq!(sale.call(ms(500), HOT_RATE) + sale.call(secs(1), HOT_RATE), 1);
+}
+
+#[test]
+fn nothing_moves_for_a_burst_or_where_one_thread_runs_all_shards() {
+    assert_eq!(Sale::new(2, 1, 3).call(ms(120), HOT_RATE), 0);
+    assert_eq!(Sale::new(2, 1, 0).call(ms(500), HOT_RATE), 0);
+}
