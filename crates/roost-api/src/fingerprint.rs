@@ -96,22 +96,22 @@ impl<'a> Digester<'a> {
             b'{' => self.object(room.checked_sub(1)?),
             b'[' => self.array(room.checked_sub(1)?),
             b'"' => self.text(),
-            b'n' => self.skip("null").map(|()| JsonHash::of(JsonKind::Null, &[])),
-            b'f' => self.skip("false").map(|()| JsonHash::of(JsonKind::Bool, &[0])),
-            b't' => self.skip("true").map(|()| JsonHash::of(JsonKind::Bool, &[1])),
+            b'n' => self.word("null").map(|()| JsonHash::of(JsonKind::Null, &[])),
+            b'f' => self.word("false").map(|()| JsonHash::of(JsonKind::Bool, &[0])),
+            b't' => self.word("true").map(|()| JsonHash::of(JsonKind::Bool, &[1])),
             _ => self.number(),
         }
     }
 
     fn object(&mut self, room: usize) -> Option<JsonHash> {
         let mut members = SmallVec::<[(u64, u64); 8]>::new();
-        self.each_part("{", "}", |json| {
+        self.each_part(b'{', b'}', |json| {
             let name = json.text()?;
-            json.skip(":")?;
+            json.skip(b':')?;
             members.push((name.0, name.then(json.value(room)?).0));
             Some(())
         })?;
-        if self.repeats == Repeats::InOrder {
+        if self.repeats == Repeats::InOrder && members.len() > 1 {
             members.sort_by_key(|&(name, _)| name);
             for namesakes in members.chunk_by_mut(|one, next| one.0 == next.0) {
                 for (nth, (_, member)) in (0..).zip(namesakes).skip(1) {
@@ -125,14 +125,14 @@ impl<'a> Digester<'a> {
 
     fn array(&mut self, room: usize) -> Option<JsonHash> {
         let mut digest = JsonHash::of(JsonKind::Array, &[]);
-        self.each_part("[", "]", |json| json.value(room).map(|item| digest = digest.then(item)))?;
+        self.each_part(b'[', b']', |json| json.value(room).map(|item| digest = digest.then(item)))?;
         Some(digest)
     }
 
     fn each_part(
         &mut self,
-        open: &str,
-        close: &str,
+        open: u8,
+        close: u8,
         mut read: impl FnMut(&mut Self) -> Option<()>,
     ) -> Option<()> {
         self.skip(open)?;
@@ -141,7 +141,7 @@ impl<'a> Digester<'a> {
         }
         loop {
             read(self)?;
-            if self.skip(",").is_none() {
+            if self.skip(b',').is_none() {
                 return self.skip(close);
             }
         }
@@ -182,19 +182,23 @@ impl<'a> Digester<'a> {
     }
 
     /// Passes any spacing, and shows the byte after it.
+    #[inline]
     fn peek(&mut self) -> Option<u8> {
-        self.take(
-            self.rest
-                .bytes()
-                .take_while(|byte| matches!(byte, b' ' | b'\n' | b'\r' | b'\t'))
-                .count(),
-        );
-        self.rest.bytes().next()
+        loop {
+            match self.rest.bytes().next()? {
+                b' ' | b'\n' | b'\r' | b'\t' => _ = self.take(1),
+                byte => return Some(byte),
+            }
+        }
     }
 
-    fn skip(&mut self, token: &str) -> Option<()> {
-        self.peek();
-        self.rest = self.rest.strip_prefix(token)?;
+    #[inline]
+    fn skip(&mut self, sign: u8) -> Option<()> {
+        (self.peek()? == sign).then(|| _ = self.take(1))
+    }
+
+    fn word(&mut self, word: &str) -> Option<()> {
+        self.rest = self.rest.strip_prefix(word)?;
         Some(())
     }
 

@@ -86,13 +86,18 @@ pub fn lasting(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
 const MAX_SCRATCH_BYTES: usize = 16 << 10;
 
 /// Lends an empty buffer, which most often needs no allocation.
+#[inline]
 pub fn with_scratch<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
 
     SCRATCH.with(|scratch| match scratch.try_borrow_mut() {
         Ok(mut scratch) => {
             scratch.clear();
-            work(&mut scratch)
+            let result = work(&mut scratch);
+            if scratch.capacity() > MAX_SCRATCH_BYTES {
+                *scratch = Vec::new();
+            }
+            result
         }
         // A type of the tenant's may build a call while it is being written.
         Err(_) => work(&mut Vec::new()),

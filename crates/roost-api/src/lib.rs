@@ -8,5 +8,6 @@ pub mod fingerprint;
 pub mod json_parts;
 pub mod json_text;
 pub mod limits;
+mod row_changes;
 pub mod runtime;
 pub mod unordered;

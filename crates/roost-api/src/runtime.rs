@@ -13,6 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::json_text::Members;
+pub use crate::row_changes::{RowChanges, RowValue};
 
 /// Timers that have set each other for now so many times have run away. That is ten seconds or more in
 /// which their object has answered no call.
@@ -319,8 +320,7 @@ impl Completion {
 pub struct Changes {
     /// Drops all rows and timers before the other changes take effect.
     pub delete: bool,
-    /// `None` removes the row.
-    pub rows: BTreeMap<Bytes, Option<Bytes>>,
+    pub rows: RowChanges,
     /// By name. `None` cancels the timer.
     pub timers: BTreeMap<String, Option<Timer>>,
     pub messages: Vec<Message>,
@@ -364,7 +364,7 @@ impl Changes {
 
     /// Whether they set a row or a timer, which makes an empty object exist.
     pub fn fills(&self) -> bool {
-        self.rows.values().any(Option::is_some) || self.timers.values().any(Option::is_some)
+        self.rows.sets_any() || self.timers.values().any(Option::is_some)
     }
 }
 

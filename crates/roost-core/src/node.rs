@@ -259,7 +259,9 @@ impl Node {
 
     fn next_snapshot_turn(&mut self) -> Option<Turn> {
         let Self { cx, out, shards, snapshots, router, .. } = self;
-        Some(Turn(snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot)))
+        Some(Turn::on_copy(
+            snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot),
+        ))
     }
 
     /// A turn of a runner that the driver has taken is posted to that runner.
@@ -269,7 +271,7 @@ impl Node {
         match (turn.ticket, own_runner) {
             (Ticket::Snapshot(ticket), _) => {
                 cx.counters.turns += 1;
-                snapshots.finish_turn(cx, out, (shards, router), ticket, turn.result);
+                snapshots.finish_turn(cx, out, (shards, router), ticket, *turn.result);
             }
             (Ticket::Watch(_), _) => unreachable!("the node runs no watch"),
             (ticket @ Ticket::Owner(..), Some(runner)) => {

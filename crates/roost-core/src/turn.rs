@@ -3,19 +3,24 @@
 //! A turn owns all that it reads. While a slow handler runs, the driver can go on feeding the node
 //! from another thread, so leases are kept and other objects are served.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use roost_api::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release, Rows};
-use roost_objects::OwnerTicket;
+use roost_objects::{OwnerTicket, OwnerTurn};
 use roost_raft::RunnerId;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
+use roost_types::time::Timestamp;
 use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
 use crate::snapshot::SnapshotTicket;
 
-pub struct Turn(pub(crate) PreparedTurn<Ticket>);
+pub struct Turn {
+    ticket: Ticket,
+    handler: Handler,
+}
 
 /// Who asked for a turn, and what they need to finish it.
 pub(crate) enum Ticket {
@@ -27,79 +32,78 @@ pub(crate) enum Ticket {
 
 pub struct FinishedTurn {
     pub(crate) ticket: Ticket,
-    pub(crate) result: TurnResult,
+    /// Boxed, since it passes through many calls.
+    pub(crate) result: Box<TurnResult>,
 }
 
 /// The part of a turn that runs. It changes nothing until its result is given to the other part.
-pub struct Handler(PreparedTurn<HandlerTicket>);
+/// Clones are the same handler. The last should be dropped before the turn is finished, since a write
+/// under its view of the object would copy what it changes.
+#[derive(Clone)]
+pub struct Handler(HandlerInput);
 
-struct HandlerTicket {
-    trace: Option<TraceId>,
-    is_awaited: bool,
+#[derive(Clone)]
+enum HandlerInput {
+    Owner(Arc<OwnerTurn>),
+    Copy(Arc<PreparedTurn<()>>),
 }
 
 /// The part of a turn that ends it, which need not wait for its [`Handler`].
 pub struct OpenTurn(Ticket);
 
+/// What a handler came to, ready to end its turn with.
+pub struct HandlerResult(Box<TurnResult>);
+
+impl From<Result<Completion, Failure>> for HandlerResult {
+    #[inline]
+    fn from(result: Result<Completion, Failure>) -> Self {
+        Self(Box::new(Ok(result)))
+    }
+}
+
+impl Deref for Turn {
+    type Target = Handler;
+
+    fn deref(&self) -> &Handler {
+        &self.handler
+    }
+}
+
 impl Turn {
-    pub fn object(&self) -> &ObjectKey {
-        &self.0.object
+    pub(crate) fn on_owner(runner: RunnerId, ticket: OwnerTicket) -> Self {
+        let handler = Handler(HandlerInput::Owner(Arc::clone(&ticket.turn)));
+        Self { ticket: Ticket::Owner(runner, ticket), handler }
     }
 
-    pub fn call(&self) -> &Call {
-        &self.0.call
-    }
-
-    pub fn caller(&self) -> &Caller {
-        &self.0.caller
-    }
-
-    /// `None` if its class is compiled in.
-    pub fn release(&self) -> Option<&Release> {
-        self.0.release.as_ref()
-    }
-
-    /// Of the state that it runs on.
-    pub fn version(&self) -> Version {
-        self.0.version
-    }
-
-    /// Of the request that caused it. A turn on a copy has none, since it may answer many.
-    pub fn trace(&self) -> Option<&TraceId> {
-        match &self.0.ticket {
-            Ticket::Owner(_, ticket) => ticket.trace(),
-            Ticket::Snapshot(_) | Ticket::Watch(_) => None,
-        }
+    pub(crate) fn on_copy(turn: PreparedTurn<Ticket>) -> Self {
+        let mut ticket = None;
+        let input = Arc::new(turn.map_ticket(|it| ticket = Some(it)));
+        let ticket = ticket.expect("it has just been set");
+        Self { ticket, handler: Handler(HandlerInput::Copy(input)) }
     }
 
     pub fn run(self, classes: &dyn Classes) -> FinishedTurn {
         let (turn, handler) = self.split();
-        turn.finish(handler.run(classes))
+        turn.finish(handler.run(classes).into())
     }
 
     pub fn split(self) -> (OpenTurn, Handler) {
-        let (trace, mut ticket) = (self.trace().copied(), None);
-        let is_awaited = !matches!(&self.0.ticket, Ticket::Owner(_, it) if !it.is_awaited());
-        let handler = self.0.map_ticket(|it| {
-            ticket = Some(it);
-            HandlerTicket { trace, is_awaited }
-        });
-        (OpenTurn(ticket.expect("it has just been set")), Handler(handler))
+        (OpenTurn(self.ticket), self.handler)
     }
 
     /// The turn of a timer, a message or a callback is never skipped: nobody would send it again, and
     /// later calls may not overtake it.
     pub fn may_be_skipped(&self) -> bool {
-        !self.0.ticket.is_for_task()
+        !self.ticket.is_for_task()
     }
 
     pub fn is_for_watch(&self) -> bool {
-        matches!(self.0.ticket, Ticket::Watch(_))
+        matches!(self.ticket, Ticket::Watch(_))
     }
 
     /// Ends the turn without running it. Its caller is told to try again.
     pub fn skip(self, problem: Problem) -> FinishedTurn {
-        FinishedTurn { ticket: self.0.ticket, result: Err(problem) }
+        FinishedTurn { ticket: self.ticket, result: Box::new(Err(problem)) }
     }
 }
 
@@ -117,62 +121,110 @@ impl FinishedTurn {
 
 impl Ticket {
     fn is_for_task(&self) -> bool {
-        matches!(self, Self::Owner(_, ticket) if ticket.is_for_task())
+        matches!(self, Self::Owner(_, ticket) if ticket.turn.is_for_task())
     }
 }
 
 impl Handler {
+    #[inline]
     pub fn object(&self) -> &ObjectKey {
-        &self.0.object
+        match &self.0 {
+            HandlerInput::Owner(turn) => turn.object(),
+            HandlerInput::Copy(turn) => &turn.object,
+        }
     }
 
+    #[inline]
     pub fn call(&self) -> &Call {
-        &self.0.call
+        match &self.0 {
+            HandlerInput::Owner(turn) => turn.call(),
+            HandlerInput::Copy(turn) => &turn.call,
+        }
     }
 
+    #[inline]
     pub fn caller(&self) -> &Caller {
-        &self.0.caller
-    }
-
-    /// Whether a client or a callback is to hear of its failure. Otherwise only operators read that.
-    pub fn is_awaited(&self) -> bool {
-        self.0.ticket.is_awaited
-    }
-
-    pub fn rows(&self) -> Arc<dyn Rows> {
-        self.0.rows.clone()
+        match &self.0 {
+            HandlerInput::Owner(turn) => turn.caller(),
+            HandlerInput::Copy(turn) => &turn.caller,
+        }
     }
 
     /// `None` if its class is compiled in.
+    #[inline]
     pub fn release(&self) -> Option<&Release> {
-        self.0.release.as_ref()
+        match &self.0 {
+            HandlerInput::Owner(turn) => turn.release.as_ref(),
+            HandlerInput::Copy(turn) => turn.release.as_ref(),
+        }
     }
 
+    /// Of the state that it runs on.
+    pub fn version(&self) -> Version {
+        self.state().0
+    }
+
+    /// Of the request that caused it. A turn on a copy has none, since it may answer many.
+    #[inline]
+    pub fn trace(&self) -> Option<&TraceId> {
+        if let HandlerInput::Owner(turn) = &self.0 { turn.trace() } else { None }
+    }
+
+    /// Whether a client or a callback is to hear of its failure. Otherwise only operators read that.
+    #[inline]
+    pub fn is_awaited(&self) -> bool {
+        !matches!(&self.0, HandlerInput::Owner(turn) if !turn.is_awaited())
+    }
+
+    #[inline]
+    pub fn rows(&self) -> Arc<dyn Rows> {
+        match &self.0 {
+            HandlerInput::Owner(turn) => turn.clone(),
+            HandlerInput::Copy(turn) => turn.rows.clone(),
+        }
+    }
+
+    #[inline]
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        std::ptr::eq(self.object(), other.object())
+    }
+
+    #[inline]
     pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
-        let _span = self.0.ticket.trace.map(|trace| trace.span().entered());
-        let classes = self.0.release.as_ref().map_or(classes, |it| &*it.classes);
+        let _span = self.trace().map(|trace| trace.span().entered());
+        let classes = self.release().map_or(classes, |it| &*it.classes);
+        let ((class, id), (version, schema, time)) = (self.object().class_and_id(), self.state());
+        let (call, caller, rows) = (self.call(), self.caller(), self.rows());
         classes.invoke(Invocation {
-            class: self.0.object.class(),
-            id: self.0.object.id(),
-            call: &self.0.call,
-            caller: &self.0.caller,
-            time: self.0.time,
-            version: self.0.version.0,
-            schema: self.0.schema,
-            rows: self.0.rows.clone(),
+            class,
+            id,
+            call,
+            caller,
+            time,
+            version: version.0,
+            schema,
+            rows,
         })
+    }
+
+    #[inline]
+    fn state(&self) -> (Version, Option<u32>, Timestamp) {
+        match &self.0 {
+            HandlerInput::Owner(turn) => (turn.version, turn.schema, turn.time),
+            HandlerInput::Copy(turn) => (turn.version, turn.schema, turn.time),
+        }
     }
 }
 
 impl OpenTurn {
-    pub fn finish(self, result: Result<Completion, Failure>) -> FinishedTurn {
-        let result = match (&self.0, result) {
-            // It is no answer, since another build has what this one lacks.
-            (Ticket::Snapshot(_) | Ticket::Watch(_), Err(Failure::NoSuchMethod)) => {
-                Err(Problem::OldBuild)
-            }
-            (_, result) => Ok(result),
-        };
+    #[inline]
+    pub fn finish(self, HandlerResult(mut result): HandlerResult) -> FinishedTurn {
+        // It is no answer, since another build has what this one lacks.
+        if let (Ticket::Snapshot(_) | Ticket::Watch(_), Ok(Err(Failure::NoSuchMethod))) =
+            (&self.0, &*result)
+        {
+            *result = Err(Problem::OldBuild);
+        }
         FinishedTurn { ticket: self.0, result }
     }
 
@@ -189,12 +241,12 @@ impl OpenTurn {
             true => Ok(Err(Failure::Panicked(why))),
             false => Err(Problem::Blocked),
         };
-        FinishedTurn { ticket: self.0, result }
+        FinishedTurn { ticket: self.0, result: Box::new(result) }
     }
 
     /// Ends a turn that has not run, so that it is prepared anew. A task keeps its place.
     pub fn give_back(self) -> FinishedTurn {
-        FinishedTurn { ticket: self.0, result: Err(Problem::Unavailable) }
+        FinishedTurn { ticket: self.0, result: Box::new(Err(Problem::Unavailable)) }
     }
 
     /// Frees the object of a handler that does not return. The request spends no key.

@@ -54,13 +54,12 @@ impl Owner<'_> {
             return true;
         }
         let Changes { delete, rows, timers, messages, effects, .. } = changes;
-        let written =
-            rows.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
+        let written = rows.iter().filter_map(|(key, value)| Some(key.len() + value?.len()));
         let written: usize = written.sum();
         if timers.values().any(Option::is_some) || messages.len() + effects.len() > 0 {
             return false;
         }
-        if !delete && rows.values().all(Option::is_some) {
+        if !delete && rows.iter().all(|(_, value)| value.is_some()) {
             return written == 0 && request.key.is_none();
         }
         let kept_answer = request.key.as_ref().map_or(0, |_| answer_bytes);
@@ -93,6 +92,6 @@ impl Owner<'_> {
 
     /// Roost's own objects always may, or no node could be added.
     pub fn may_grow(&self, object: &Object) -> bool {
-        object.key.tenant().starts_with('_') || self.txn.log().may_grow(self.txn.cx)
+        object.key.is_roosts_own() || self.txn.log().may_grow(self.txn.cx)
     }
 }

@@ -289,8 +289,12 @@ impl<'t> Owner<'t> {
         save(&mut self.txn, &mut self.state.alarms, object, patch)
     }
 
-    pub fn save_with(&mut self, object: &mut Object, write: impl FnOnce(&mut RowWriter<'_, '_>)) {
-        save_with(&mut self.txn, &mut self.state.alarms, object, write);
+    pub fn save_with(
+        &mut self,
+        object: &mut Object,
+        write: impl FnOnce(&mut RowWriter<'_, '_>),
+    ) -> LogIndex {
+        save_with(&mut self.txn, &mut self.state.alarms, object, write)
     }
 
     /// Lends the object to `work`, and then queues it if it has more to do. If it has left the

@@ -41,6 +41,7 @@ mod migration;
 mod node_shared;
 mod object;
 mod overdue;
+mod owner_turn;
 pub mod placement;
 mod promises;
 mod requests;
@@ -63,7 +64,7 @@ use roost_storage::Storage;
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
-use roost_types::{Context, PreparedTurn, TurnResult};
+use roost_types::{Context, TurnResult};
 
 use self::dedup::record_log_age;
 pub use self::directory::{
@@ -82,6 +83,7 @@ pub use self::node_shared::NodeShared;
 use self::object::RunQueue;
 pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
+pub use self::owner_turn::{OwnerTicket, OwnerTurn};
 pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
     VERSION_FLOOR,
@@ -92,7 +94,6 @@ pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, MAX_REFUSED_SENDS, MAX_UNFINISHED_OUTPUTS, RunNews, objects_with_failed_work,
 };
-pub use self::turns::OwnerTicket;
 pub use self::txn::{EffectRun, OwnerOutputs};
 use self::txn::{Txn, TxnState};
 
@@ -233,11 +234,7 @@ impl Owners {
         Some(backup::CutStatus::of(&storage.shard_view(shard), &state.cuts))
     }
 
-    pub fn next_turn(
-        &mut self,
-        cx: &mut Context,
-        shards: &mut LedShards,
-    ) -> Option<PreparedTurn<OwnerTicket>> {
+    pub fn next_turn(&mut self, cx: &mut Context, shards: &mut LedShards) -> Option<OwnerTicket> {
         self.offers += 1;
         let mut queues = RunQueue::ALL;
         if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
@@ -251,7 +248,7 @@ impl Owners {
         queue: RunQueue,
         cx: &mut Context,
         shards: &mut LedShards,
-    ) -> Option<PreparedTurn<OwnerTicket>> {
+    ) -> Option<OwnerTicket> {
         for _ in 0..self.leaders.len() {
             if queue.job().is_some_and(|job| !cx.scheduler.allows(job, cx.now.instant)) {
                 break;
@@ -276,9 +273,9 @@ impl Owners {
         cx: &mut Context,
         shards: &mut LedShards,
         ticket: OwnerTicket,
-        result: TurnResult,
+        result: Box<TurnResult>,
     ) {
-        let shard = ticket.shard;
+        let shard = ticket.turn.shard;
         match self.owner(cx, shards, shard) {
             Some(mut owner) => owner.finish_turn(ticket, result),
             None => {

@@ -28,7 +28,7 @@ impl Owner<'_> {
             }
             self.apply(
                 object,
-                Changes { delete: true, ..Changes::default() },
+                &mut Changes { delete: true, ..Changes::default() },
                 object.time(wall),
                 ChainStart::New(None),
             );

@@ -2,14 +2,12 @@
 //! runs it, records its answer and hands the reply to the output gate.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use roost_api::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
-use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
-use roost_types::ids::Version;
+use roost_types::ids::{LogIndex, Version};
 use roost_types::request::{
     Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
 };
@@ -23,15 +21,19 @@ use super::gates::{Excess, HeldOutput, HeldReply, PromisedTry};
 use super::leader::Owner;
 use super::migration::{BirthHints, site_on_time};
 use super::object::{Applied, Life, Object};
+use super::owner_turn::{OwnerTurn, TurnCause};
 use super::rows::{AnswerPromise, PromiseId};
 use super::tasks::MailRoom;
-use super::turns::{ChainStart, OwnerTicket, TurnCause};
+use super::turns::ChainStart;
 
 pub const NULL: Bytes = Bytes::from_static(b"null");
 
 /// A request that has passed the input gate.
+#[derive(Clone)]
 pub struct Serving {
     pub delivery: Delivery,
+    /// If the request's own has the scope of a key in its name.
+    unscoped_caller: Option<Box<Caller>>,
     key: Option<KeyRow>,
     pub arrived: Instant,
     pub began: Instant,
@@ -46,15 +48,23 @@ pub struct Serving {
     has_changed: bool,
     /// It only asks for events, which like a watch draws the object nowhere.
     is_listening: bool,
-    /// Set by its handler. `None` for a read, which cannot see the time.
-    pub has_read_time: Option<Arc<AtomicBool>>,
+    /// It is a write, and its handler has asked for the time.
+    pub has_read_time: bool,
     /// Its answer may show the object's time. So that is stored, and no later turn sees an earlier one.
     shows_time: bool,
 }
 
+impl Serving {
+    /// As its handler is to see it.
+    #[inline]
+    pub fn caller(&self) -> &Caller {
+        self.unscoped_caller.as_deref().unwrap_or(&self.delivery.request.caller)
+    }
+}
+
 impl Owner<'_> {
     /// Takes the object's next request. Returns a turn if that needs a handler.
-    pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+    pub fn start_request(&mut self, object: &mut Object) -> Option<Arc<OwnerTurn>> {
         let (arrived, was_deferred, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         if !was_deferred {
@@ -65,8 +75,9 @@ impl Owner<'_> {
             }
         }
         let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
-        let mut serving = Box::new(Serving {
-            has_read_time: delivery.request.operation.writes().then(Arc::default),
+        let mut serving = Serving {
+            unscoped_caller: delivery.request.unscoped_caller().map(Box::new),
+            has_read_time: false,
             delivery,
             key,
             arrived,
@@ -77,11 +88,11 @@ impl Owner<'_> {
             has_changed: false,
             is_listening: false,
             shows_time: false,
-        });
+        };
         self.lift_if_empty(object);
         let rows = self.txn.space(&object.space);
         if let Some(verdict) = self.verdict_on_repeat(object, &rows, &mut serving) {
-            self.reply(object, &serving, verdict, false);
+            self.reply(object, &serving, verdict, None);
             return None;
         }
         let request = &serving.delivery.request;
@@ -97,7 +108,7 @@ impl Owner<'_> {
         let Some(call) = request.operation.call() else {
             // A write under a view would copy what it changes.
             drop(rows);
-            self.serve_order(object, *serving);
+            self.serve_order(object, serving);
             return None;
         };
         if !object.can_run() {
@@ -115,13 +126,12 @@ impl Owner<'_> {
             self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
             return None;
         }
-        let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
         // Even a read writes if it has rows to migrate.
         let is_current =
             object.header.schema.is_some() && object.header.schema == object.code.schema();
         serving.reads_version =
             (is_current && !request.operation.writes()).then_some(object.header.version);
-        Some(self.start_turn(object, call.clone(), caller, TurnCause::Request(serving), rows))
+        Some(self.start_turn(object, TurnCause::Request(serving), rows))
     }
 
     /// Serves a request that calls no method.
@@ -162,7 +172,7 @@ impl Owner<'_> {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes, ending: Ending::Result };
                 let time = object.time(self.txn.cx.now.wall);
-                self.finish_request(object, &mut serving, time, Ok(completion));
+                self.finish_request(object, &mut serving, time, &mut Ok(completion));
             }
             Operation::Place(order) => match self.migrations().place(object, order.clone()) {
                 Some(Ok(())) => self.conclude(object, &serving, Ok(NULL), Some(Applied::default())),
@@ -235,10 +245,10 @@ impl Owner<'_> {
         object: &mut Object,
         serving: &mut Serving,
         time: Timestamp,
-        mut result: Result<Completion, Failure>,
+        result: &mut Result<Completion, Failure>,
     ) {
         let (delivery, broadcasts) = (&mut serving.delivery, &mut self.state.broadcasts);
-        match &mut result {
+        match result {
             Ok(Completion { ending: Ending::Transient, changes, .. }) => {
                 broadcasts.keep_unsent(self.txn.cx.now, delivery, &mut changes.events);
             }
@@ -258,8 +268,7 @@ impl Owner<'_> {
             Ok(_) => matches!(ending, Ending::Result | Ending::Transient),
             Err(failure) => matches!(failure, Failure::Refused { .. }),
         };
-        let shows_time =
-            is_answer && serving.has_read_time.as_ref().is_some_and(|it| it.load(Relaxed));
+        let shows_time = is_answer && serving.has_read_time;
         let is_postponed = matches!(ending, Ending::Postponed);
         match ending {
             Ending::Listening if let Some(call) = delivery.request.operation.call() => {
@@ -275,22 +284,22 @@ impl Owner<'_> {
             _ => {}
         }
         let (result, changes) = match result {
-            Ok(Completion { result, changes, .. }) => (Ok(result), changes),
-            Err(failure) => (Err(failure), Changes::default()),
+            Ok(Completion { result, changes, .. }) => (Ok(std::mem::take(result)), changes),
+            Err(failure) => (Err(failure.clone()), &mut Changes::default()),
         };
         if serving.reads_version.is_some() {
             return self.conclude(object, serving, result, None);
         }
         let answer_bytes = result.as_ref().map_or(0, Bytes::len);
-        if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes)
+        if !self.disks_admit(object, &serving.delivery.request, changes, answer_bytes)
             || (shows_time && changes.is_empty() && !self.may_grow(object))
         {
             return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
-        if !self.tasks().has_room_for_request(object, &changes) {
+        if !self.tasks().has_room_for_request(object, changes) {
             return self.shed(serving.delivery.reply_to, Excess::OfAll);
         }
-        match self.tasks().room_for_messages(object, &changes) {
+        match self.tasks().room_for_messages(object, changes) {
             MailRoom::Enough => {}
             // The gateway tries again at once.
             MailRoom::Unknown => {
@@ -375,9 +384,8 @@ impl Owner<'_> {
         // What a write has just emptied is left to retire.
         let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);
         let applied @ Applied { filled, .. } = applied.unwrap_or_default();
-        if logged {
-            self.save_request(object, serving, &applied, recorded.then_some(&answer));
-        }
+        let logged_in = logged
+            .then(|| self.save_request(object, serving, &applied, recorded.then_some(&answer)));
         let origin = self.txn.origin(delivery);
         if filled {
             self.migrations().go_to_birth_site(object, hints);
@@ -404,7 +412,7 @@ impl Owner<'_> {
             }
             _ => Verdict::Answered { answer, recorded, location },
         };
-        self.reply(object, serving, verdict, logged);
+        self.reply(object, serving, verdict, logged_in);
     }
 
     /// Saves the changes, and any answer against the request's key or attempt.
@@ -414,7 +422,7 @@ impl Owner<'_> {
         serving: &Serving,
         applied: &Applied,
         answer: Option<&Answer>,
-    ) {
+    ) -> LogIndex {
         let mut filed = None;
         if let Some(answer) = answer {
             object.header.time = object.time(self.txn.cx.now.wall);
@@ -427,15 +435,22 @@ impl Owner<'_> {
         self.save_with(object, |rows| {
             applied.write(rows);
             filed.into_iter().for_each(|(key, answer)| key.write(rows, answer));
-        });
+        })
     }
 
-    fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
-        let now = self.txn.cx.now.instant;
-        let index = match object.life {
+    /// `logged_in` is the open entry, if the request has been saved in it.
+    fn reply(
+        &mut self,
+        object: &Object,
+        serving: &Serving,
+        verdict: Verdict,
+        logged_in: Option<LogIndex>,
+    ) {
+        let (now, logged) = (self.txn.cx.now.instant, logged_in.is_some());
+        let index = logged_in.unwrap_or_else(|| match object.life {
             Life::Unborn => self.txn.last_write_about(&object.key),
             Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
-        };
+        });
         let index = index.max(self.txn.deploys().used_from());
         let timing = Timing {
             queue: serving.began - serving.arrived,

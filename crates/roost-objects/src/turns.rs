@@ -4,23 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_api::fingerprint::fingerprint;
-use roost_api::runtime::{Call, Caller, Changes, Completion, Effect, Ending, Failure, StartedWork};
+use roost_api::runtime::{Call, Changes, Completion, Effect, Ending, Failure, StartedWork};
 use roost_storage::SpaceView;
-use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
+use roost_types::TurnResult;
+use roost_types::background::{OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
-use roost_types::ids::{ShardId, Term};
-use roost_types::request::{Delivery, Operation, Problem, Verdict};
-use roost_types::time::{Instant, Timestamp};
+use roost_types::request::{Operation, Problem, Verdict};
+use roost_types::time::Timestamp;
 use roost_types::trace::TraceId;
-use roost_types::{PreparedTurn, TurnResult};
 
 use super::gates::Excess;
 use super::leader::{Owner, may_start_work};
-use super::object::{
-    Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
-};
-use super::requests::Serving;
-use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows};
+use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
+use super::owner_turn::{OwnerTicket, OwnerTurn, TaskCall, TimeRead, TurnCause, has_callback};
+use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -29,69 +26,11 @@ const STEPS_PER_CALL: usize = 64;
 /// A driver gives slower handlers threads of their own, where they cost requests nothing.
 const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
 
-/// What is needed to finish a turn.
-pub struct OwnerTicket {
-    pub(crate) shard: ShardId,
-    term: Term,
-    instance: InstanceId,
-    time: Timestamp,
-    began: Instant,
-    cause: TurnCause,
-    /// If it is background work: of which job, and when it began.
-    charged_to: Option<(Job, Instant)>,
-}
-
-pub enum TurnCause {
-    Request(Box<Serving>),
-    Task(Box<DueTask>),
-}
-
-impl TurnCause {
-    fn passable_read(&self) -> Option<&Serving> {
-        match self {
-            Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
-            _ => None,
-        }
-    }
-}
-
 /// What a turn's timers, messages and effects descend from.
 pub enum ChainStart<'a> {
     /// A request, or the object's expiry.
     New(Option<&'a TraceId>),
     Task(Lineage),
-}
-
-impl OwnerTicket {
-    pub fn trace(&self) -> Option<&TraceId> {
-        match &self.cause {
-            TurnCause::Request(serving) => serving.delivery.request.trace.as_deref(),
-            TurnCause::Task(due) => due.lineage.trace.as_ref(),
-        }
-    }
-
-    pub fn is_for_task(&self) -> bool {
-        matches!(self.cause, TurnCause::Task(_))
-    }
-
-    /// Whether a client or a callback is to hear of the turn's failure.
-    pub fn is_awaited(&self) -> bool {
-        match &self.cause {
-            TurnCause::Request(_) => true,
-            TurnCause::Task(due) => has_callback(&due.task),
-        }
-    }
-
-    pub(crate) fn into_delivery(self) -> Option<Delivery> {
-        match self.cause {
-            TurnCause::Request(serving) => Some(serving.delivery),
-            TurnCause::Task(..) => None,
-        }
-    }
-}
-
-fn has_callback(task: &Task) -> bool {
-    matches!(task, Task::Message { message, .. } if message.reply.is_some())
 }
 
 /// The cost of the object's next step, not counting its handler.
@@ -109,7 +48,7 @@ fn step_to(effect: &Effect, cause: Lineage) -> LineageStep<'_> {
 }
 
 impl Owner<'_> {
-    pub fn next_turn(&mut self, queue: RunQueue) -> Option<PreparedTurn<OwnerTicket>> {
+    pub fn next_turn(&mut self, queue: RunQueue) -> Option<OwnerTicket> {
         let (job, now) = (queue.job(), self.txn.cx.now.instant);
         for _ in 0..STEPS_PER_CALL {
             if job.is_some_and(|job| !self.txn.cx.scheduler.allows(job, now)) {
@@ -126,16 +65,15 @@ impl Owner<'_> {
                 }
                 if object.running { None } else { owner.step(object) }
             });
-            if let Some(mut turn) = turn {
-                turn.ticket.charged_to = job.map(|job| (job, now));
-                return Some(turn);
+            if let Some(turn) = turn {
+                return Some(OwnerTicket { turn, charged_to: job });
             }
         }
         None
     }
 
     /// Does the object's next piece of work, unless that takes a handler.
-    fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+    fn step(&mut self, object: &mut Object) -> Option<Arc<OwnerTurn>> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
         if object.header.is_being_replaced() {
@@ -162,8 +100,9 @@ impl Owner<'_> {
                 return self.start_request(object);
             }
             let (call, caller, due) = self.tasks().start_task(object)?;
-            let (cause, rows) = (TurnCause::Task(Box::new(due)), self.txn.space(&object.space));
-            return Some(self.start_turn(object, call, caller, cause, rows));
+            let task = Box::new(TaskCall { object: object.key.clone(), call, caller, due });
+            let rows = self.txn.space(&object.space);
+            return Some(self.start_turn(object, TurnCause::Task(task), rows));
         }
         object.timers_since = None;
         if !is_order && object.has_chores(wall) {
@@ -176,102 +115,90 @@ impl Owner<'_> {
         self.start_request(object)
     }
 
+    #[inline]
     pub fn start_turn(
         &mut self,
         object: &mut Object,
-        call: Call,
-        caller: Caller,
         cause: TurnCause,
         rows: SpaceView,
-    ) -> PreparedTurn<OwnerTicket> {
+    ) -> Arc<OwnerTurn> {
         match cause.passable_read() {
             Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
             None => object.running = true,
         }
-        object.rate.count(self.txn.cx.now.instant);
-        let time = object.time(self.txn.cx.now.wall);
-        let has_read_time = match &cause {
-            TurnCause::Request(serving) => serving.has_read_time.clone(),
-            TurnCause::Task(_) => None,
+        let now = self.txn.cx.now;
+        object.rate.count(now.instant);
+        let retired_receipt = match object.life {
+            Life::Unborn => receipts(&self.txn, object).pop(),
+            Life::Here | Life::Left(_) => None,
         };
-        let ticket = OwnerTicket {
+        Arc::new(OwnerTurn {
+            time: object.time(now.wall),
+            version: object.header.version,
+            schema: object.header.schema,
+            release: object.code.release_for_turn(),
+            has_read_time: TimeRead::default(),
             shard: self.txn.shard,
             term: self.state.term,
             instance: object.instance,
-            time,
-            began: self.txn.cx.now.instant,
+            began: now.instant,
+            cluster: self.txn.cx.cluster,
+            node: self.txn.cx.incarnation,
+            recoveries: self.state.recoveries,
+            retired_receipt,
+            view: Some(TenantRows(rows)),
             cause,
-            charged_to: None,
-        };
-        PreparedTurn {
-            object: object.key.clone(),
-            call,
-            caller,
-            time,
-            version: object.header.version,
-            schema: object.header.schema,
-            rows: Arc::new(TurnRows {
-                rows: TenantRows(rows),
-                cluster: self.txn.cx.cluster,
-                node: self.txn.cx.incarnation,
-                object: object.key.clone(),
-                recoveries: self.state.recoveries,
-                has_read_time,
-                retired_receipt: match object.life {
-                    Life::Unborn => receipts(&self.txn, object).pop(),
-                    Life::Here | Life::Left(_) => None,
-                },
-            }),
-            release: object.code.release_for_turn(),
-            ticket,
-        }
+        })
     }
 
-    pub fn finish_turn(&mut self, ticket: OwnerTicket, result: TurnResult) {
-        if let Some((job, began)) = ticket.charged_to {
+    pub fn finish_turn(&mut self, mut ticket: OwnerTicket, mut result: Box<TurnResult>) {
+        let turn = Arc::make_mut(&mut ticket.turn);
+        turn.view = None;
+        if let Some(job) = ticket.charged_to {
             let now = self.txn.cx.now.instant;
-            let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
+            let took = Some(now - turn.began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
             self.txn.cx.scheduler.charge(job, now, took.unwrap_or(SLICE));
         }
-        let is_same_term = ticket.term == self.state.term;
-        let object = is_same_term.then(|| self.take_instance(ticket.instance));
-        let unfinished = match object.flatten() {
-            Some(object) => self.with(object, |owner, it| owner.commit_turn(it, ticket, result)),
-            // The object left while the turn ran.
-            None => ticket.into_delivery(),
-        };
+        let is_same_term = turn.term == self.state.term;
+        // There is none if the object left while the turn ran.
+        let object = is_same_term.then(|| self.take_instance(turn.instance)).flatten();
+        let has_ended = object.is_some_and(|object| {
+            self.with(object, |owner, object| owner.commit_turn(object, turn, &mut result))
+        });
         // A turn that is dropped has touched nothing, so it can run again.
-        if let Some(delivery) = unfinished {
+        if !has_ended && let Some(delivery) = ticket.into_delivery() {
             self.admit(delivery);
         }
     }
 
-    /// Returns the turn's request if the open entry has no room for its changes.
+    /// Returns false if the open entry has no room for the turn's changes.
     fn commit_turn(
         &mut self,
         object: &mut Object,
-        ticket: OwnerTicket,
-        result: TurnResult,
-    ) -> Option<Delivery> {
-        object.running &= ticket.cause.passable_read().is_some();
-        let took = self.txn.cx.now.instant - ticket.began;
-        match &ticket.cause {
+        turn: &mut OwnerTurn,
+        result: &mut TurnResult,
+    ) -> bool {
+        object.running &= turn.cause.passable_read().is_some();
+        let took = self.txn.cx.now.instant - turn.began;
+        match &mut turn.cause {
             TurnCause::Request(serving) => {
                 object.waiting.on_turn_ended(&serving.delivery, took);
                 object.call_share.on_call_ended(took);
+                serving.has_read_time =
+                    *turn.has_read_time.0.get_mut() && serving.delivery.request.operation.writes();
             }
-            TurnCause::Task(due) if due.task.is_message_or_callback() => {
+            TurnCause::Task(task) if task.due.task.is_message_or_callback() => {
                 object.call_share.on_message_ended(took, object.waiting.len() > 0);
             }
             TurnCause::Task(_) => {}
         }
         if self.txn.is_entry_full() {
-            return ticket.into_delivery();
+            return false;
         }
         if let Ok(Err(Failure::Panicked(_))) = result {
             self.txn.cx.counters.handler_panics += 1;
         }
-        match (ticket.cause, result) {
+        match (&mut turn.cause, result) {
             // The gateway's build has the method and lets the caller use it, so a retry may succeed.
             // The answer must not be kept under a key.
             (
@@ -279,26 +206,27 @@ impl Owner<'_> {
                 Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
             ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
             (TurnCause::Request(serving), Ok(Ok(done)))
-                if self.needs_time_check(object, &serving, ticket.time, &done.changes) =>
+                if self.needs_time_check(object, serving, turn.time, &done.changes) =>
             {
-                self.defer(object, serving.delivery, serving.arrived)
+                self.defer(object, serving.delivery.clone(), serving.arrived)
             }
-            (TurnCause::Request(mut serving), Ok(result)) => {
-                self.finish_request(object, &mut serving, ticket.time, result)
+            (TurnCause::Request(serving), Ok(result)) => {
+                self.finish_request(object, serving, turn.time, result)
             }
             (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
                 self.shed(serving.delivery.reply_to, Excess::OfAll)
             }
-            (TurnCause::Request(serving), Err(problem)) => {
+            (TurnCause::Request(serving), &mut Err(problem)) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(problem))
             }
-            (TurnCause::Task(due), Ok(result)) => {
-                self.finish_task(object, *due, ticket.time, result)
+            (TurnCause::Task(task), Ok(result)) => {
+                let result = std::mem::replace(result, Err(Failure::NoSuchMethod));
+                self.finish_task(object, task.due.clone(), turn.time, result)
             }
             // It has not failed, so it keeps its place.
             (TurnCause::Task(_), Err(_)) => {}
         }
-        None
+        true
     }
 
     fn finish_task(
@@ -326,7 +254,7 @@ impl Owner<'_> {
         let step = self.tasks().chain_step(object, (due.id, &due.task), time, &mut changes);
         self.tasks().end_task(object, due.id, &due.task);
         object.header.time = object.header.time.max(time);
-        let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
+        let applied = self.apply(object, &mut changes, time, ChainStart::Task(due.lineage));
         self.tasks().follow_chain(object, step);
         let applied = applied.unwrap_or_default();
         let outcome = match ending {
@@ -337,27 +265,27 @@ impl Owner<'_> {
         self.save_with(object, |rows| applied.write(rows));
     }
 
-    /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
+    /// Takes a turn's changes and puts them into effect, but for the returned patch, which the caller saves.
     pub fn apply(
         &mut self,
         object: &mut Object,
-        changes: Changes,
+        changes: &mut Changes,
         time: Timestamp,
         origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
-        let Changes {
+        let &mut Changes {
             delete,
-            rows,
-            timers,
-            messages,
-            effects,
-            events,
+            ref mut rows,
+            ref mut timers,
+            ref mut messages,
+            ref mut effects,
+            ref events,
             answered_by,
             only_migrates,
             reads_time: _,
         } = changes;
-        for event in &events {
+        for event in events {
             let deploy = object.code.release().map(|it| it.deploy).unwrap_or_default();
             self.state.broadcasts.add(&object.key, deploy, event);
         }
@@ -392,18 +320,18 @@ impl Owner<'_> {
                 ChainStart::Task(lineage) => lineage,
             };
             let mut descendants = Descendants::of(cause);
-            for (name, timer) in timers {
+            for (name, timer) in std::mem::take(timers) {
                 let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
                 self.tasks().set_timer(object, name, timer, time);
             }
-            for (effect, place) in effects.into_iter().zip(0..) {
+            for (effect, place) in effects.drain(..).zip(0..) {
                 let lineage = descendants.next(step_to(&effect, cause));
                 if answered_by == Some(StartedWork::Effect(place)) {
                     promise = Some(PromiseId::after_effect(lineage));
                 }
                 self.tasks().record_effect(object, lineage, effect);
             }
-            for (message, place) in messages.into_iter().zip(0..) {
+            for (message, place) in messages.drain(..).zip(0..) {
                 let lineage = descendants.next(&message);
                 if answered_by == Some(StartedWork::Message(place)) {
                     promise = Some(PromiseId::after_message(lineage));
@@ -411,6 +339,7 @@ impl Owner<'_> {
                 self.tasks().send_message(object, lineage, message);
             }
         }
-        Some(Applied { data: rows, filled: fills && was_empty, promise, ..Applied::default() })
+        let data = std::mem::take(rows);
+        Some(Applied { data, filled: fills && was_empty, promise, ..Applied::default() })
     }
 }

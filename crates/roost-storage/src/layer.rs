@@ -82,14 +82,6 @@ impl Layer {
         }
     }
 
-    /// The last key that a stride for `limit` rows may pass, if it would meet many removed ones.
-    pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
-        match self {
-            Self::Packed(_) => None,
-            Self::Tree(tree) => tree.stride_end(span, limit),
-        }
-    }
-
     /// The prefixes that hide the rows beneath, in order.
     pub fn cleared(&self) -> Vec<&[u8]> {
         match self {

@@ -57,7 +57,7 @@ use fastrand::Rng;
 use roost_types::collections::Map;
 use roost_types::ids::{LogIndex, ShardId};
 pub use roost_types::rows::{
-    Patch, ShortKey, Space, Span, WriteSet, end_of, fill_page, join, successor,
+    Patch, ShortKey, Space, Span, WriteSet, end_of, fill_page, join, successor, with_joined,
 };
 use roost_types::time::Instant;
 use serde::{Deserialize, Serialize};
@@ -392,6 +392,8 @@ impl Storage {
         let old =
             self.0.table.rcu(|old| ShardTable { store: store.clone(), ..ShardTable::clone(old) });
         let replace = |rows: &Arc<ShardRows>| {
+            let mut staging = rows.staging();
+            staging.drop_views();
             let view = &mut rows.committed().view;
             (written(view), std::mem::replace(&mut view.store, store.clone()))
         };

@@ -4,8 +4,10 @@
 //! search every layer, and the filter of each run in the store. A leader changes a space only by staging, so
 //! an answer holds until its own key is staged.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
-use parking_lot::Mutex;
 use roost_types::bugs::Bug;
 
 use super::cow_map::SoughtKey;
@@ -13,13 +15,16 @@ use super::cow_map::SoughtKey;
 const PLACES: usize = 64;
 const MAX_ROW_BYTES: usize = 512;
 
-pub(super) struct RepeatedReads(Mutex<[RepeatPlace; PLACES]>);
+/// A read takes no lock. Views only fill empty places, and only a change to the layer empties one.
+pub(super) struct RepeatedReads([RepeatPlace; PLACES]);
 
 #[derive(Default)]
 struct RepeatPlace {
     /// The hash of the last unknown key that was read here. A key is kept only if it comes twice in a row.
-    candidate: u64,
-    known: Option<Box<KnownRow>>,
+    candidate: AtomicU64,
+    /// Another key has done so since.
+    is_wanted: AtomicBool,
+    known: OnceLock<Box<KnownRow>>,
 }
 
 struct KnownRow {
@@ -37,7 +42,7 @@ impl KnownRow {
 
 impl Default for RepeatedReads {
     fn default() -> Self {
-        Self(Mutex::new(std::array::from_fn(|_| RepeatPlace::default())))
+        Self(std::array::from_fn(|_| RepeatPlace::default()))
     }
 }
 
@@ -48,35 +53,39 @@ impl Clone for RepeatedReads {
     }
 }
 
-pub(super) enum Repeat {
-    /// The key was not read lately, so its answer is not worth noting.
-    First,
-    Unknown,
-    Known(Option<Bytes>),
-}
-
 impl RepeatedReads {
     #[inline]
-    pub fn get(&self, key: &SoughtKey<'_>) -> Repeat {
-        let RepeatPlace { candidate, known } = &mut self.0.lock()[place_of(key)];
-        match known.as_ref().filter(|it| it.is_of(key)) {
-            Some(known) => Repeat::Known(known.value.clone()),
-            None if std::mem::replace(candidate, key.hash()) == key.hash() => Repeat::Unknown,
-            None => Repeat::First,
-        }
+    pub fn get(&self, key: &SoughtKey<'_>) -> Option<&Option<Bytes>> {
+        self.0[place_of(key)].known.get().filter(|it| it.is_of(key)).map(|it| &it.value)
     }
 
+    /// The key has been looked for beneath the staged rows.
+    #[inline]
     pub fn note(&self, key: &SoughtKey<'_>, value: Option<&Bytes>) {
-        if key.key.len() + value.map_or(0, Bytes::len) <= MAX_ROW_BYTES {
+        let RepeatPlace { candidate, is_wanted, known } = &self.0[place_of(key)];
+        if candidate.load(Relaxed) != key.hash() {
+            candidate.store(key.hash(), Relaxed);
+        } else if known.get().is_some() {
+            is_wanted.store(true, Relaxed);
+        } else if key.key.len() + value.map_or(0, Bytes::len) <= MAX_ROW_BYTES {
             let row = KnownRow { hash: key.hash(), key: key.key.into(), value: value.cloned() };
-            self.0.lock()[place_of(key)].known = Some(Box::new(row));
+            _ = known.set(Box::new(row));
         }
     }
 
     #[inline]
     pub fn forget(&mut self, key: &SoughtKey<'_>) {
-        if !Bug::StaleRepeatedRead.is_planted() {
-            self.0.get_mut()[place_of(key)].known.take_if(|it| it.is_of(key));
+        if self.get(key).is_some() && !Bug::StaleRepeatedRead.is_planted() {
+            self.0[place_of(key)].known.take();
+        }
+    }
+
+    /// Empties the places that other keys want.
+    pub fn make_room(&mut self) {
+        for RepeatPlace { is_wanted, known, .. } in &mut self.0 {
+            if std::mem::take(is_wanted.get_mut()) {
+                known.take();
+            }
         }
     }
 }

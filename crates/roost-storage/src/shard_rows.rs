@@ -14,7 +14,6 @@ use roost_types::ids::{LogIndex, ShardId};
 use super::arena::Arena;
 use super::backlog::EntryBacklog;
 use super::generation::Generation;
-use super::layer::Layer;
 use super::pins::Pins;
 use super::proofs::ShardProofs;
 use super::reading::ReadTasks;
@@ -130,14 +129,15 @@ impl ShardRows {
     }
 
     pub fn latest(&self, space: &Space) -> SpaceView {
-        let staging = self.staging();
-        let staged = staging.get(space).map(|staged| Layer::Tree(staged.layer.clone()));
-        self.committed().view.space(space).under(staged)
+        self.staging().view(space, || self.committed().view.committed_space(space))
     }
 
     /// An entry that was not staged here may be left in the backlog.
     pub fn apply(&self, index: LogIndex, writes: &WriteSet) {
-        let is_followed = self.staging().is_empty();
+        let mut staging = self.staging();
+        let is_followed = staging.is_empty();
+        staging.drop_views();
+        drop(staging);
         // Counted at once, so that a checkpoint falls due even if nobody looks at the rows.
         self.news.memory_bytes.fetch_add(writes.len(), Relaxed);
         let mut backlog = self.backlog.lock();

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_api::runtime::RowValue;
 use roost_types::collections::Map;
 use roost_types::ids::LogIndex;
 use roost_types::rows::WriteSetBuilder;
 use roost_types::rows::edit::{Edit, Edits};
 
 use super::tree::Tree;
-use super::{PINS, Patch, Space, WriteSet};
+use super::view::CommittedSpace;
+use super::{PINS, Patch, Space, SpaceView, WriteSet};
 
 /// A space with this many staged rows has several calls in each commit.
 const HOT_FROM_ROWS: usize = 16;
@@ -22,12 +24,16 @@ pub(super) struct Staging {
     spaces: Map<Space, Staged>,
     /// Those that the open entry changes.
     open: Vec<Space>,
+    /// Those that may have a view of what lies `beneath` them.
+    viewed: Vec<Space>,
 }
 
 /// One space's changes in every unapplied entry, and perhaps in some applied ones.
 #[derive(Default)]
 pub(super) struct Staged {
     pub layer: Arc<Tree>,
+    /// Only for a hot space, whose turns would each take the same. No entry has been applied since.
+    beneath: Option<Arc<CommittedSpace>>,
     /// The last entry that changed the space.
     pub last: LogIndex,
     /// Applied since the layer was last swept.
@@ -47,17 +53,17 @@ impl OpenRows<'_> {
         for prefix in &patch.cleared {
             self.edit(Edit::Clear(prefix), &mut Bytes::copy_from_slice);
         }
-        patch.rows.iter().for_each(|(key, value)| self.set(key, value.as_ref()));
+        patch
+            .rows
+            .iter()
+            .for_each(|(key, value)| self.set(key, value.as_ref().map(RowValue::Shared)));
     }
 
-    /// `None` removes the row. A long value is shared, where [`Self::put`] would copy it.
-    pub fn set(&mut self, key: &[u8], value: Option<&Bytes>) {
-        let share = &mut |_: &[u8]| value.cloned().unwrap_or_default();
-        self.edit(Edit::Set(key, value.map(|value| &value[..])), share);
-    }
-
-    pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.edit(Edit::Set(key, Some(value)), &mut Bytes::copy_from_slice);
+    /// `None` removes the row.
+    #[inline]
+    pub fn set(&mut self, key: &[u8], value: Option<RowValue<'_>>) {
+        let share = &mut |_: &[u8]| value.map(RowValue::to_bytes).unwrap_or_default();
+        self.edit(Edit::Set(key, value.as_deref()), share);
     }
 
     fn edit(&mut self, edit: Edit<&[u8]>, share: &mut dyn FnMut(&[u8]) -> Bytes) {
@@ -73,6 +79,27 @@ impl Staging {
 
     pub fn get(&self, space: &Space) -> Option<&Staged> {
         self.spaces.get(space)
+    }
+
+    /// The space's staged rows over its `committed` ones.
+    pub fn view(&mut self, space: &Space, committed: impl FnOnce() -> CommittedSpace) -> SpaceView {
+        let Some(staged) = self.spaces.get_mut(space) else { return committed().into() };
+        let layer = Arc::clone(&staged.layer);
+        if layer.repeats.is_none() {
+            return SpaceView::from(committed()).under(layer);
+        }
+        let beneath = staged.beneath.get_or_insert_with(|| {
+            self.viewed.push(space.clone());
+            Arc::new(committed())
+        });
+        SpaceView::from(Arc::clone(beneath)).under(layer)
+    }
+
+    /// For when committed rows are to change. The views would make that copy them, and keep the old ones.
+    pub fn drop_views(&mut self) {
+        for space in self.viewed.drain(..) {
+            self.spaces.get_mut(&space).into_iter().for_each(|staged| staged.beneath = None);
+        }
     }
 
     /// Returns the size of the keys and values that were written.
@@ -119,6 +146,7 @@ impl Staging {
     /// The entry has been applied. This layer now only repeats its edits, so they are removed in bulk
     /// later, which saves a search for each.
     pub fn retire(&mut self, applied: LogIndex, writes: &WriteSet) {
+        self.drop_views();
         if !self.spaces.is_empty() {
             writes.spaces().for_each(|(space, edits)| self.retire_in(applied, space, edits));
         }

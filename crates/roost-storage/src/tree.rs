@@ -202,6 +202,7 @@ impl Tree {
     /// Forgets the edits that are now beneath this layer too.
     pub fn retire(&mut self, applied: LogIndex) {
         self.garbage.clear();
+        self.repeats.iter_mut().for_each(|repeats| repeats.make_room());
         // Far fewer entries are ever staged than a mark can tell apart.
         let is_later = |mark: u32| mark.wrapping_sub(mark_of(applied)).cast_signed() > 0;
         match &mut self.unsorted {

@@ -14,25 +14,80 @@ use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::generation::Generation;
 use super::layer::Layer;
-use super::repeats::Repeat;
 use super::store::{self, Paging, StoreView, first_stride};
+use super::tree::Tree;
 
 /// One space as it was at some moment. Cheap to take, and later writes do not show in it.
 /// While it is held, a write copies only the few nodes of a tree that lead to its row.
 #[derive(Clone)]
 pub struct SpaceView {
+    staged: Option<Arc<Tree>>,
+    beneath: Beneath,
+}
+
+#[derive(Clone)]
+enum Beneath {
+    Own(CommittedSpace),
+    Shared(Arc<CommittedSpace>),
+}
+
+#[derive(Clone)]
+pub(super) struct CommittedSpace {
     shard: ShardId,
     space: Space,
-    /// Uncommitted, committed, and being checkpointed.
-    layers: [Option<Layer>; 3],
+    /// Since the last checkpoint began, and being checkpointed.
+    layers: [Option<Layer>; 2],
     store: Option<StoreView>,
+}
+
+impl From<CommittedSpace> for SpaceView {
+    fn from(committed: CommittedSpace) -> Self {
+        Self { staged: None, beneath: Beneath::Own(committed) }
+    }
+}
+
+impl From<Arc<CommittedSpace>> for SpaceView {
+    fn from(committed: Arc<CommittedSpace>) -> Self {
+        Self { staged: None, beneath: Beneath::Shared(committed) }
+    }
 }
 
 impl SpaceView {
     #[inline]
-    pub(super) fn under(mut self, uncommitted: Option<Layer>) -> Self {
-        self.layers[0] = uncommitted;
+    pub(super) fn under(mut self, staged: Arc<Tree>) -> Self {
+        self.staged = Some(staged);
         self
+    }
+
+    #[inline]
+    fn committed(&self) -> &CommittedSpace {
+        match &self.beneath {
+            Beneath::Own(committed) => committed,
+            Beneath::Shared(committed) => committed,
+        }
+    }
+
+    fn cursor(&self, span: Span, direction: Direction, paging: Paging) -> Cursor<'_> {
+        let beneath = move |span| self.committed().cursor(0, span, direction, paging);
+        match &self.staged {
+            Some(staged) => staged.scan(span, direction, beneath),
+            None => beneath(span),
+        }
+    }
+}
+
+impl CommittedSpace {
+    fn get(&self, key: &SoughtKey<'_>) -> Option<Bytes> {
+        let layers = || self.layers.iter().flatten();
+        let stored_key = LazyCell::new(|| store::row_key(self.shard, &self.space.0, key.key));
+        // The filters of a large space come from memory together.
+        let large = || layers().filter_map(Layer::tree).filter(|it| it.is_large());
+        large().for_each(|tree| tree.prefetch_filter(key));
+        if let (Some(store), Some(_)) = (&self.store, large().next()) {
+            store.prefetch(&stored_key);
+        }
+        let recent = layers().find_map(|layer| layer.get(key));
+        recent.unwrap_or_else(|| self.store.as_ref()?.get(&stored_key))
     }
 
     fn cursor(&self, depth: usize, span: Span, direction: Direction, paging: Paging) -> Cursor<'_> {
@@ -56,40 +111,30 @@ impl SpaceView {
 
 impl Rows for SpaceView {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let sought = &SoughtKey::new(key);
-        let [staged, committed @ ..] = &self.layers;
-        let repeats = staged.as_ref().and_then(|layer| layer.tree()?.repeats.as_ref());
-        let repeats = match repeats.map(|repeats| repeats.get(sought)) {
-            Some(Repeat::Known(value)) => return value,
-            Some(Repeat::Unknown) => repeats,
-            Some(Repeat::First) | None => None,
-        };
-        // The filters of a large space come from memory while its staged rows are searched.
-        let large =
-            || committed.iter().flatten().filter_map(Layer::tree).filter(|it| it.is_large());
-        large().for_each(|tree| tree.prefetch_filter(sought));
-        let stored_key = LazyCell::new(|| store::row_key(self.shard, &self.space.0, key));
-        if let (Some(store), Some(_), None) = (&self.store, large().next(), repeats) {
-            store.prefetch(&stored_key);
+        let (key, committed) = (&SoughtKey::new(key), self.committed());
+        let Some(staged) = &self.staged else { return committed.get(key) };
+        let repeats = staged.repeats.as_deref();
+        if let Some(value) = repeats.and_then(|repeats| repeats.get(key)) {
+            return value.clone();
         }
-        if let Some(value) = staged.as_ref().and_then(|layer| layer.get(sought)) {
+        if let Some(value) = staged.get(key) {
             return value;
         }
-        let recent = committed.iter().flatten().find_map(|layer| layer.get(sought));
-        let value = recent.unwrap_or_else(|| self.store.as_ref()?.get(&stored_key));
-        repeats.into_iter().for_each(|repeats| repeats.note(sought, value.as_ref()));
+        let value = committed.get(key);
+        repeats.into_iter().for_each(|repeats| repeats.note(key, value.as_ref()));
         value
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        self.cursor(0, Span::of(range), direction, Paging::Scans(limit)).take(limit).collect()
+        self.cursor(Span::of(range), direction, Paging::Scans(limit)).take(limit).collect()
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
-        let layers = self.layers.iter().flatten();
-        let end = layers.filter_map(|layer| layer.stride_end(Span::of(range), limit)).min();
+        let committed = self.committed().layers.iter().flatten().filter_map(Layer::tree);
+        let trees = self.staged.as_deref().into_iter().chain(committed);
+        let end = trees.filter_map(|tree| tree.stride_end(Span::of(range), limit)).min();
         let range = (range.0, end.as_deref().map_or(range.1, Bound::Included));
-        let rows = self.cursor(0, Span::of(range), Direction::Ascending, Paging::Strides(limit));
+        let rows = self.cursor(Span::of(range), Direction::Ascending, Paging::Strides(limit));
         let stride = first_stride(rows, limit);
         Stride { more_after: stride.more_after.or(end), ..stride }
     }
@@ -113,12 +158,17 @@ impl ShardView {
     }
 
     pub fn space(&self, space: &Space) -> SpaceView {
+        self.committed_space(space).into()
+    }
+
+    #[inline]
+    pub(super) fn committed_space(&self, space: &Space) -> CommittedSpace {
         let (previous, store) = self.older();
         let previous = previous.and_then(|generation| generation.layer(space));
-        SpaceView {
+        CommittedSpace {
             shard: self.shard,
             space: space.clone(),
-            layers: [None, self.current.layer(space).cloned(), previous.cloned()],
+            layers: [self.current.layer(space).cloned(), previous.cloned()],
             store: store.cloned(),
         }
     }

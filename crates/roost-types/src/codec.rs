@@ -54,6 +54,8 @@ pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
         .expect("encoding into memory cannot fail");
 }
 
+const LONGEST_NUMBER_BYTES: usize = 10;
+
 struct Appending<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appending<'_> {
@@ -67,10 +69,9 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Every number comes this way, and most are so short that a call to copy one costs far more.
-        match *bytes {
-            [only] => self.0.push(only),
-            [first, second] => self.0.extend_from_slice(&[first, second]),
+        // Every number comes this way, and a call to copy one costs far more than its bytes.
+        match bytes.len() {
+            ..=LONGEST_NUMBER_BYTES => bytes.iter().for_each(|&byte| self.0.push(byte)),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

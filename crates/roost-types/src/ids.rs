@@ -124,6 +124,14 @@ impl ObjectKey {
         self.part(2)
     }
 
+    #[inline]
+    pub fn class_and_id(&self) -> (&str, &str) {
+        let mut slashes = (0..self.0.len()).filter(|&at| self.0[at] == b'/');
+        let [class, id] = [(); 2].map(|()| slashes.next().expect("checked on construction") + 1);
+        let both = str::from_utf8(&self.0[class..]).expect("checked on construction");
+        (&both[..id - class - 1], &both[id - class..])
+    }
+
     /// How the tenant's other objects know it.
     pub fn address(&self) -> Address {
         Address { class: self.class().to_owned(), id: self.id().to_owned() }

@@ -234,7 +234,8 @@ fn card_that_an_earlier_build_stored_goes_as_its_order_ends_or_on_request() {
     let sold = released_callback("on_sold").call(Ok(b"null"));
     let forget = Call { method: "forget_card".into(), args: "{}".into() };
     for (stage, call) in [("paying", &sold), ("sold", &forget)] {
-        let order = changes_to_released_order(stage, call).rows.remove(&b"order\0"[..]).flatten();
+        let rows = changes_to_released_order(stage, call).rows;
+        let order = rows.get(b"order\0").flatten();
         assert!(str::from_utf8(&order.unwrap()).unwrap().contains(r#""card":null"#));
     }
     assert_eq!(changes_to_released_order("reserving", &forget), Changes::default());

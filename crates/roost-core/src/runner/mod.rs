@@ -93,7 +93,7 @@ impl Runner {
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
         self.cx.advance(now);
         let turn = self.owners.next_turn(&mut self.cx, &mut self.shards.lock())?;
-        Some(Turn(turn.map_ticket(|ticket| Ticket::Owner(self.id, ticket))))
+        Some(Turn::on_owner(self.id, turn))
     }
 
     /// The turn must be this runner's. The node passes on any that it is given instead.

@@ -198,7 +198,7 @@ impl Watches {
             let Watch { object, call, caller } = watcher.watch.clone();
             let (time, schema, ticket) = (now.wall, copy.schema, Ticket::Watch(self.runs));
             let release = watcher.release.clone();
-            Some(Turn(PreparedTurn {
+            Some(Turn::on_copy(PreparedTurn {
                 object,
                 call,
                 caller,
@@ -220,7 +220,7 @@ impl Watches {
         if let Some(watcher) = watcher.filter(|it| matches!(it.state, WatchState::Running)) {
             watcher.state = WatchState::Idle;
             // A slow run of the last release must not follow an owner's answer by this one.
-            if let Ok(result) = turn.result
+            if let Ok(result) = *turn.result
                 && run.deploy == watcher.deploy()
             {
                 let answer = Answer { result: result.map(|it| it.result), version: run.version };

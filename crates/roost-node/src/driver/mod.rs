@@ -73,7 +73,6 @@ pub struct Driver {
 }
 
 /// Why the driver has left the runtime.
-#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Pause {
     /// To run the node's own turns, starting with this one.
     Turns(Turn),

@@ -1,9 +1,7 @@
 //! The one place where a method's handler begins. A turn may have waited long for a thread or for its
 //! tenant's quota, so what could have stopped it meanwhile is checked here.
 
-use std::sync::Arc;
-
-use roost_core::turn::{FinishedTurn, Handler, OpenTurn};
+use roost_core::turn::{FinishedTurn, Handler, HandlerResult, OpenTurn};
 use roost_sdk::Secrets;
 use roost_sdk::runtime::{Completion, Failure};
 
@@ -12,7 +10,7 @@ use crate::exec::in_cluster::InCluster;
 use crate::exec::{Exec, crash};
 
 pub enum HandlerEnd {
-    Ran(Result<Completion, Failure>),
+    Ran(HandlerResult),
     Blocked(String),
     /// A deploy has changed its tenant's app since the turn was prepared.
     Outdated,
@@ -28,7 +26,7 @@ impl HandlerEnd {
     }
 }
 
-pub fn run_after_wait(node: &Exec, handler: Arc<Handler>) -> HandlerEnd {
+pub fn run_after_wait(node: &Exec, handler: &Handler) -> HandlerEnd {
     let served = || node.releases.deploy_of(handler.object().tenant());
     match handler.release() {
         Some(release) if release.deploy < served() => HandlerEnd::Outdated,
@@ -36,8 +34,7 @@ pub fn run_after_wait(node: &Exec, handler: Arc<Handler>) -> HandlerEnd {
     }
 }
 
-/// Takes the handler, so that its view of the object is dropped before its changes are made.
-pub fn run_handler(node: &Exec, handler: Arc<Handler>) -> HandlerEnd {
+pub fn run_handler(node: &Exec, handler: &Handler) -> HandlerEnd {
     let work = MethodCall(handler.object(), handler.call(), handler.caller());
     if node.blocks.has_any() {
         let inner = || {
@@ -48,11 +45,13 @@ pub fn run_handler(node: &Exec, handler: Arc<Handler>) -> HandlerEnd {
             return HandlerEnd::Blocked(why);
         }
     }
-    HandlerEnd::Ran(run_method(node, &work, handler.is_awaited(), || handler.run(&InCluster(node))))
+    let method = || handler.run(&InCluster(node));
+    HandlerEnd::Ran(run_method(node, &work, handler.is_awaited(), method).into())
 }
 
 /// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.
 /// Any other failure is left whole if it is awaited, since it is then the app's own answer.
+#[inline]
 pub fn run_method(
     node: &Exec,
     work: &MethodCall<'_>,

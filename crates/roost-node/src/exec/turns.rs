@@ -9,6 +9,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::clock;
 use crate::clock::stopwatch::Stopwatch;
 use crate::exec::Exec;
-use crate::exec::aside::{Aside, Running};
+use crate::exec::aside::Aside;
 use crate::exec::blocks::MethodCall;
 use crate::exec::in_cluster::InCluster;
 use crate::exec::releases::Tenant;
@@ -51,7 +52,13 @@ pub struct Method {
     name: &'static str,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
+impl Method {
+    /// Its place among the [suspects](Turns::suspects), which other methods may share.
+    fn bit(self) -> u64 {
+        1 << (xxh3_64(self.name.as_bytes()) % u64::from(u64::BITS))
+    }
+}
+
 pub enum Ran {
     Here(FinishedTurn),
     /// It will be [handed back](hand_back) from another thread.
@@ -63,33 +70,43 @@ pub enum Ran {
 #[derive(Default)]
 pub struct Turns {
     state: Mutex<State>,
+    /// The methods of [`State::aside`] that are not yet forgiven. The turns of others need no lock that
+    /// threads share.
+    suspects: AtomicU64,
     watchdog: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// By [`Seat`].
     watched: Vec<Watched>,
     /// Each method that has ever held up a thread.
     aside: HashMap<Method, Aside>,
-    /// How many turns have begun, on any thread.
-    begun: u64,
     /// The tenant's turns, until the node's build is admitted. A few for each object at most.
     held: Vec<(Method, Turn)>,
     slow: HashMap<Method, Slow>,
-    /// The watchdog ticks only while turns run, so an idle node pays nothing for it.
     watchdog_asleep: bool,
     stopped: bool,
 }
 
 /// The place of a thread that the watchdog replaces if a turn holds it up.
 #[derive(Clone, Copy)]
-pub struct Seat(usize);
+pub struct Seat(&'static Mutex<Seated>);
+
+/// It is locked after the [`State`], if both are. Each has its cache lines to itself.
+#[derive(Default)]
+#[repr(align(128))]
+struct Seated {
+    running: Option<(Method, Turn)>,
+    /// A turn has begun since the watchdog's tick did.
+    has_begun: bool,
+    /// The watchdog ticks only while turns run, so an idle node pays nothing for it.
+    is_unwatched: bool,
+}
 
 struct Watched {
     name: &'static str,
     work: Arc<dyn Fn(Seat) + Send + Sync>,
-    running: Option<(Method, Running)>,
+    seat: Seat,
 }
 
 /// What the metrics say of all tenants' slow methods of one class and name.
@@ -116,9 +133,10 @@ impl Turns {
         name: &'static str,
         work: impl Fn(Seat) + Send + Sync + 'static,
     ) -> io::Result<()> {
-        let watched = &mut self.state.lock().watched;
-        let seat = Seat(watched.len());
-        watched.push_mut(Watched { name, work: Arc::new(work), running: None }).start(seat)
+        // A node's threads last as long as its process.
+        let seat =
+            Seat(Box::leak(Box::new(Seated { is_unwatched: true, ..Seated::default() }.into())));
+        self.state.lock().watched.push_mut(Watched { name, work: Arc::new(work), seat }).start()
     }
 
     /// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on.
@@ -134,12 +152,12 @@ impl Turns {
         let (mut waiting, mut started) = (Some(first), clock::instant());
         let slice_ends = started + slice;
         while let Some(turn) = waiting {
-            let finished = match self.run(node, seat, turn, started) {
+            let (ran, now) = self.run_timed(node, seat, turn, started);
+            let finished = match ran {
                 Ran::Here(finished) => Some(finished),
                 Ran::Aside => None,
                 Ran::Replaced => return None,
             };
-            let now = clock::now();
             (waiting, started) = (next(now, finished, now.instant < slice_ends), now.instant);
         }
         Some(started)
@@ -147,67 +165,99 @@ impl Turns {
 
     /// The caller must hold no lock.
     pub fn run(&self, node: &Exec, seat: Seat, turn: Turn, now: Instant) -> Ran {
+        self.run_timed(node, seat, turn, now).0
+    }
+
+    /// Also returns the time afterwards.
+    fn run_timed(&self, node: &Exec, seat: Seat, turn: Turn, now: Instant) -> (Ran, Now) {
+        let (method, handler) = match self.take_seat(node, seat, turn, now) {
+            Ok(seated) => seated,
+            Err(ran) => return (ran, clock::now()),
+        };
+        let stopwatch = Stopwatch::start(now);
+        let result = run_handler(node, &handler);
+        let now = clock::now();
+        let slow_for = stopwatch.at_least(SLOW, now.instant);
+        let own = seat.0.lock().running.take_if(|(_, turn)| turn.is_same_as(&handler));
+        let Some((_, turn)) = own else {
+            if self.end_aside(node, method, handler, result, slow_for) {
+                self.work_aside(node, method);
+            }
+            return (Ran::Replaced, now);
+        };
+        if let Some(took) = slow_for {
+            self.state.lock().slow.entry(method).or_default().note(method, &handler, took);
+        }
+        (Ran::Here(result.end(turn.split().0)), now)
+    }
+
+    /// Shows the turn to the watchdog, unless it is not to run on this thread now.
+    fn take_seat(
+        &self,
+        node: &Exec,
+        seat: Seat,
+        turn: Turn,
+        now: Instant,
+    ) -> Result<(Method, Handler), Ran> {
         let Some(method) = method_of(node, &turn) else {
-            return Ran::Here(turn.run(&InCluster(node)));
+            return Err(Ran::Here(turn.run(&InCluster(node))));
         };
         if let Some(why) = reason_to_block(node, &MethodCall::of(&turn)) {
-            return Ran::Here(turn.split().0.block(why));
+            return Err(Ran::Here(turn.split().0.block(why)));
         }
         if turn.release().is_some()
             && let Some(tenant) = node.releases.over_quota(turn.object().tenant())
         {
-            return put_off(node, tenant, turn).map_or(Ran::Aside, Ran::Here);
+            return Err(put_off(node, tenant, turn).map_or(Ran::Aside, Ran::Here));
         }
+        let handler = Handler::clone(&turn);
+        // Read under the seat's lock, so that whoever counts a suspect's threads misses none.
+        let mut seated = seat.0.lock();
+        let suspects = self.suspects.load(Relaxed);
+        let is_suspect = suspects != 0 && suspects & method.bit() != 0;
+        if !is_suspect && !seated.is_unwatched && node.build.is_admitted() {
+            (seated.running, seated.has_begun) = (Some((method, turn)), true);
+            return Ok((method, handler));
+        }
+        drop(seated);
+
         let mut state = self.state.lock();
         let build = &node.build;
         if !build.is_admitted() && build.description.manifest.classes.contains_key(method.class) {
             if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
-                return Ran::Here(turn.skip(Problem::Unavailable));
+                return Err(Ran::Here(turn.skip(Problem::Unavailable)));
             }
             state.held.push((method, turn));
-            return Ran::Aside;
+            return Err(Ran::Aside);
         }
         self.wake_watchdog(&mut state);
         let State { aside, watched, .. } = &mut *state;
         match aside.get_mut(&method) {
-            Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
+            Some(aside) if aside.still_hangs(&turn) => {
+                return Err(Ran::Here(turn.split().0.abandon()));
+            }
             Some(aside) if aside.is_in_force() => {
                 aside.push(turn, now);
                 add_thread(node, method, aside, watched);
-                return Ran::Aside;
+                return Err(Ran::Aside);
             }
             Some(aside) => aside.on_turn_elsewhere(),
             None => {}
         }
-        state.begun += 1;
-        let id = state.begun;
-        let (running, handler) = Running::begin(id, turn);
-        state.watched[seat.0].running = Some((method, running));
-        drop(state);
-
-        let stopwatch = Stopwatch::start(now);
-        let result = run_handler(node, handler);
-
-        let slow_for = stopwatch.at_least(SLOW, clock::instant());
-        let mut state = self.state.lock();
-        let running = state.watched[seat.0].running.take_if(|(_, it)| it.id == id);
-        if let Some((_, running)) = running {
-            if let Some(took) = slow_for {
-                state.slow.entry(method).or_default().note(method, &running, took);
-            }
-            return Ran::Here(result.end(running.turn.expect("only those aside are abandoned")));
-        }
-        drop(state);
-        if self.end_aside(node, method, id, result, slow_for) {
-            self.work_aside(node, method);
-        }
-        Ran::Replaced
+        *seat.0.lock() =
+            Seated { running: Some((method, turn)), has_begun: true, is_unwatched: false };
+        Ok((method, handler))
     }
 
     fn wake_watchdog(&self, state: &mut State) {
         if std::mem::take(&mut state.watchdog_asleep) {
             self.watchdog.notify_one();
         }
+    }
+
+    fn review_suspects(&self, state: &State) {
+        let suspects = state.aside.iter().filter(|(_, aside)| !aside.is_forgiven());
+        self.suspects.store(suspects.fold(0, |all, (method, _)| all | method.bit()), Relaxed);
     }
 
     /// Runs the turns that waited for the node's build to be admitted.
@@ -220,26 +270,23 @@ impl Turns {
             aside.push(turn, clock::instant());
             add_thread(node, method, aside, watched);
         }
+        self.review_suspects(&state);
     }
 
     /// Called by a thread that `method`'s [`Aside`] counts.
     fn work_aside(&self, node: &Exec, method: Method) {
-        while let Some((id, handler)) = self.next_aside(method) {
+        while let Some(handler) = self.next_aside(method) {
             let stopwatch = Stopwatch::start(clock::instant());
-            let result = run_after_wait(node, handler);
+            let result = run_after_wait(node, &handler);
             let slow_for = stopwatch.at_least(SLOW, clock::instant());
-            if !self.end_aside(node, method, id, result, slow_for) {
+            if !self.end_aside(node, method, handler, result, slow_for) {
                 return;
             }
         }
     }
 
-    fn next_aside(&self, method: Method) -> Option<(u64, Arc<Handler>)> {
-        let mut state = self.state.lock();
-        state.begun += 1;
-        let id = state.begun;
-        let aside = state.aside.get_mut(&method).expect("it has a thread");
-        Some((id, aside.begin_turn(id)?))
+    fn next_aside(&self, method: Method) -> Option<Handler> {
+        self.state.lock().aside.get_mut(&method).expect("it has a thread").begin_turn()
     }
 
     /// Returns false if the turn was overdue. `slow_for` is its time, if it was slow.
@@ -247,17 +294,17 @@ impl Turns {
         &self,
         node: &Exec,
         method: Method,
-        id: u64,
+        handler: Handler,
         result: HandlerEnd,
         slow_for: Option<Duration>,
     ) -> bool {
         let mut state = self.state.lock();
         let aside = state.aside.get_mut(&method).expect("it has a thread");
-        let ended = aside.end_turn(id, clock::instant(), slow_for.is_some());
+        let ended = aside.end_turn(&handler, clock::instant(), slow_for.is_some());
         if let Some(took) = slow_for.filter(|_| !ended.is_counted) {
-            state.slow.entry(method).or_default().note(method, &ended, took);
+            state.slow.entry(method).or_default().note(method, &handler, took);
         }
-        drop(state);
+        drop((state, handler, ended.handler));
         if let Some(turn) = ended.turn {
             hand_back(node, result.end(turn));
         }
@@ -268,14 +315,16 @@ impl Turns {
     pub fn watch(&self, node: &Exec) -> io::Result<()> {
         let mut state = self.state.lock();
         while !state.stopped {
-            let (begun, slept) = (state.begun, clock::instant());
+            state.watched.iter().for_each(|it| it.seat.0.lock().has_begun = false);
+            let slept = clock::instant();
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
             state.end_late_turns(node, (clock::instant() - slept).min(LONGEST_TICK));
             if state.stopped {
                 break;
             }
-            state.replace_stuck_threads(begun)?;
-            if state.begun == begun && state.aside.values().all(Aside::is_idle) {
+            let has_any_begun = state.replace_stuck_threads(&self.suspects)?;
+            self.review_suspects(&state);
+            if !has_any_begun && state.aside.values().all(Aside::is_idle) {
                 state.watchdog_asleep = true;
                 self.watchdog.wait(&mut state);
             }
@@ -307,15 +356,22 @@ impl Turns {
 }
 
 impl State {
-    /// A thread that is still in a turn that had `begun` a tick ago joins that method's threads.
-    fn replace_stuck_threads(&mut self, begun: u64) -> io::Result<()> {
-        for (seat, watched) in self.watched.iter_mut().enumerate() {
-            if let Some((method, running)) = watched.running.take_if(|(_, it)| it.id <= begun) {
-                self.aside.entry(method).or_default().adopt(running);
-                watched.start(Seat(seat))?;
+    /// A thread that is still in the turn that it was in a tick ago joins that method's threads. A seat
+    /// that has been idle since then must wake the watchdog for its next. Returns whether any turn has begun.
+    fn replace_stuck_threads(&mut self, suspects: &AtomicU64) -> io::Result<bool> {
+        let mut has_any_begun = false;
+        for watched in &self.watched {
+            let mut seated = watched.seat.0.lock();
+            let has_begun = seated.has_begun;
+            seated.is_unwatched = !has_begun;
+            has_any_begun |= has_begun;
+            if let Some((method, turn)) = seated.running.take_if(|_| !has_begun) {
+                suspects.fetch_or(method.bit(), Relaxed);
+                self.aside.entry(method).or_default().adopt(turn);
+                watched.start()?;
             }
         }
-        Ok(())
+        Ok(has_any_begun)
     }
 
     fn end_late_turns(&mut self, node: &Exec, elapsed: Duration) {
@@ -334,7 +390,7 @@ impl State {
             }
             for turn in aside.count_longer_than(SURELY_SLOW) {
                 let slow = self.slow.entry(method).or_default();
-                slow.note(method, turn, SURELY_SLOW);
+                slow.note(method, &turn.handler, SURELY_SLOW);
             }
             add_thread(node, method, aside, &self.watched);
         }
@@ -342,20 +398,20 @@ impl State {
 }
 
 impl Watched {
-    fn start(&self, seat: Seat) -> io::Result<()> {
-        let work = Arc::clone(&self.work);
+    fn start(&self) -> io::Result<()> {
+        let (work, seat) = (Arc::clone(&self.work), self.seat);
         side_thread::spawn(self.name, move || exit_on_panic(|| work(seat)))
     }
 }
 
 impl Slow {
-    fn note(&mut self, method: Method, turn: &Running, at_least: Duration) {
+    fn note(&mut self, method: Method, handler: &Handler, at_least: Duration) {
         let Method { class, name: method, .. } = method;
-        let (Running { handler, trace, .. }, now) = (turn, clock::instant());
+        let now = clock::instant();
         self.turns += 1;
         if now >= self.next_log {
             self.next_log = now + LOG_EVERY;
-            let _span = trace.map(|trace| trace.span().entered());
+            let _span = handler.trace().map(|trace| trace.span().entered());
             tracing::warn!(class, method, object = ?handler.object(), ?at_least, "a handler is slow");
         }
     }
@@ -378,7 +434,9 @@ fn put_off(node: &Exec, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTurn>
     let (node, own) = (node.clone(), Arc::clone(&tenant));
     let work = move || {
         while let Some((turn, handler)) = own.cpu.next_put_off().map(Turn::split) {
-            hand_back(&node, run_after_wait(&node, handler.into()).end(turn));
+            let result = run_after_wait(&node, &handler);
+            drop(handler);
+            hand_back(&node, result.end(turn));
         }
     };
     tenant.cpu.put_off(turn, || side_thread::spawn("quota", || exit_on_panic(work)).is_ok());
@@ -387,7 +445,8 @@ fn put_off(node: &Exec, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTurn>
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.
 fn add_thread(node: &Exec, method: Method, aside: &mut Aside, watched: &[Watched]) {
-    let runs_it = |seat: &&Watched| seat.running.as_ref().is_some_and(|(it, _)| *it == method);
+    let runs_it =
+        |it: &&Watched| it.seat.0.lock().running.as_ref().is_some_and(|it| it.0 == method);
     aside.add_thread(watched.iter().filter(runs_it).count(), || {
         let node = node.clone();
         side_thread::spawn("slow", move || node.turns.work_aside(&node, method)).is_ok()

@@ -53,6 +53,7 @@ impl<Expiry> KeyRecord<Expiry> {
 }
 
 /// The row under which a write's answer is kept.
+#[derive(Clone)]
 pub struct KeyRow {
     name: Vec<u8>,
     /// What a release before 0.2.0 named it, if it came in quotes or with padding.
@@ -187,7 +188,7 @@ fn recall_row(
 }
 
 fn find_key(rows: &SpaceView, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
-    object.header.keys.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
+    object.header.keys.ids().find_map(|id| Some((id, id.with_row(name, |row| rows.get(row))?)))
 }
 
 /// A key that its object's header has a place for, and whose record must be saved with that header.
@@ -203,10 +204,10 @@ impl FiledKey<'_> {
     pub fn write(self, rows: &mut RowWriter<'_, '_>, answer: &Answer) {
         let Self { key, id, fingerprint } = self;
         if let Some(earlier) = key.earlier.filter(|earlier| earlier.id != id) {
-            rows.set(&earlier.id.row_to_read(&key.name), None);
+            earlier.id.with_row(&key.name, |row| rows.set(row, None));
         }
         let record = KeyRecord { sequence: key.sequence, fingerprint, expires: (), answer };
-        rows.put(&id.row_to_read(&key.name), &record);
+        id.with_row(&key.name, |row| rows.put(row, &record));
     }
 }
 

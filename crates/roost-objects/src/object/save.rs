@@ -1,10 +1,8 @@
 //! Makes a change to an object last: every change ends with [`save`], and the first registers its
 //! id.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use roost_storage::{Patch, join};
+use roost_api::runtime::RowChanges;
+use roost_storage::{Patch, with_joined};
 use roost_types::cluster::Slot;
 use roost_types::ids::LogIndex;
 
@@ -22,7 +20,7 @@ use crate::txn::{RowWriter, Txn};
 pub struct Applied {
     pub patch: Patch,
     /// The tenant's rows, without their prefix.
-    pub data: BTreeMap<Bytes, Option<Bytes>>,
+    pub data: RowChanges,
     /// The object was empty before, so to its users it is born now.
     pub filled: bool,
     /// Names the callback that is to answer the turn's caller.
@@ -32,9 +30,9 @@ pub struct Applied {
 impl Applied {
     pub fn write(&self, rows: &mut RowWriter<'_, '_>) {
         rows.patch(&self.patch);
-        for (key, value) in &self.data {
-            rows.set(&join(&[DATA_PREFIX, key]), value.as_ref());
-        }
+        self.data
+            .iter()
+            .for_each(|(key, value)| with_joined(DATA_PREFIX, key, |row| rows.set_to(row, value)));
     }
 }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_storage::{ShortKey, join};
+use roost_storage::with_joined;
 use roost_types::ids::LogIndex;
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -32,14 +32,16 @@ impl GenerationId {
 
     /// With an empty name, the prefix of all its rows.
     pub fn row(self, name: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(&self.row_to_read(name))
+        self.with_row(name, Bytes::copy_from_slice)
     }
 
     /// Takes no allocation.
-    pub fn row_to_read(self, name: &[u8]) -> ShortKey {
+    #[inline]
+    pub fn with_row<T>(self, name: &[u8], read: impl FnOnce(&[u8]) -> T) -> T {
+        const { assert!(KEY_GENERATION.len() == 1) };
         match self {
-            Self::LEGACY => join(&[KEY, name]),
-            Self(id) => join(&[KEY_GENERATION, &[id], name]),
+            Self::LEGACY => with_joined(KEY, name, read),
+            Self(id) => with_joined(&[KEY_GENERATION[0], id], name, read),
         }
     }
 

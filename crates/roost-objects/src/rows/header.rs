@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
-use roost_storage::{SpaceView, join};
+use roost_storage::{SpaceView, join, with_joined};
 use roost_types::ids::{MoveNumber, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Timestamp;
@@ -115,11 +115,12 @@ impl Header {
 }
 
 /// The tenant's rows of an object's space, without their prefix.
+#[derive(Clone)]
 pub struct TenantRows<R = SpaceView>(pub R);
 
 impl<R: Rows> Rows for TenantRows<R> {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.get(&join(&[DATA_PREFIX, key]))
+        with_joined(DATA_PREFIX, key, |row| self.0.get(row))
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {

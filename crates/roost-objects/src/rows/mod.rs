@@ -11,7 +11,6 @@ mod lineage;
 pub mod lives;
 mod promise;
 mod shipping;
-mod turn_rows;
 
 use bytes::Bytes;
 pub use roost_types::request::FileId;
@@ -37,7 +36,6 @@ pub use self::layout::{
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::promise::{AnswerPromise, PromiseId};
 pub use self::shipping::{LogPoint, Shipping, StoreSites};
-pub use self::turn_rows::TurnRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {

@@ -25,7 +25,7 @@ use crate::rows::{
 /// A task that runs this late may have been brought on by clocks that jumped.
 const SUSPICIOUSLY_LATE: Duration = Duration::from_secs(60);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
     /// A timer, or the delivery of a reply or an effect's result.
     Own {
@@ -91,6 +91,7 @@ pub fn decode_task(row: &Bytes) -> ((Task, Option<Lineage>), Option<TraceId>) {
 }
 
 /// A task whose handler is to run.
+#[derive(Clone)]
 pub struct DueTask {
     pub id: TaskId,
     pub task: Task,

@@ -1,6 +1,7 @@
 //! Writes rows straight into the open entry, so that a turn builds no patch.
 
 use bytes::Bytes;
+use roost_api::runtime::RowValue;
 use roost_storage::{OpenRows, Patch};
 use roost_types::codec;
 use serde::Serialize;
@@ -23,16 +24,18 @@ impl RowWriter<'_, '_> {
 
     /// `None` removes the row.
     pub fn set(&mut self, key: &[u8], value: Option<&Bytes>) {
+        self.set_to(key, value.map(RowValue::Shared));
+    }
+
+    #[inline]
+    pub fn set_to(&mut self, key: &[u8], value: Option<RowValue<'_>>) {
         if let Some(changes) = &mut self.capture {
-            changes.note_row(Bytes::copy_from_slice(key), value.cloned());
+            changes.note_row(Bytes::copy_from_slice(key), value.map(RowValue::to_bytes));
         }
         self.rows.set(key, value);
     }
 
     pub fn put(&mut self, key: &[u8], value: &impl Serialize) {
-        match self.capture {
-            Some(_) => self.set(key, Some(&codec::encode(value))),
-            None => codec::with_encoded(value, |encoded| self.rows.put(key, encoded)),
-        }
+        codec::with_encoded(value, |encoded| self.set_to(key, Some(RowValue::Lent(encoded))));
     }
 }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use super::Guard;
 use crate::limits;
 use crate::runtime::{
-    Call, Callback, Changes, Direction, Effect, Event, KeyRange, Message, Rows, StartedWork, Timer,
+    Call, Callback, Changes, Direction, Effect, Event, KeyRange, Message, RowChanges, RowValue,
+    Rows, StartedWork, Timer,
 };
 
 /// Counted for each row, timer, message and effect, so that tiny ones are limited too.
@@ -69,7 +70,8 @@ impl Draft {
     #[inline]
     pub(super) fn written(&self, key: &[u8]) -> Option<Option<Bytes>> {
         let changes = self.changes.borrow();
-        changes.rows.get(key).cloned().or_else(|| changes.delete.then_some(None))
+        let written = changes.rows.get(key).map(|value| value.map(RowValue::to_bytes));
+        written.or_else(|| changes.delete.then_some(None))
     }
 
     /// The row as it was when the turn began.
@@ -104,23 +106,15 @@ impl Draft {
         range: KeyRange,
         direction: Direction,
     ) -> Option<(Bytes, Option<Bytes>)> {
-        let changes = self.changes.borrow();
-        let mut written = changes.rows.range::<[u8], _>(range);
-        let first = match direction {
-            Direction::Ascending => written.next(),
-            Direction::Descending => written.next_back(),
-        };
-        first.map(|(key, value)| (key.clone(), value.clone()))
+        self.changes.borrow().rows.first_in(range, direction)
     }
 
-    pub(crate) fn set_row(&self, key: Bytes, value: Option<Bytes>) {
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
-        let (key_bytes, value_bytes) = (key.len(), size(&value));
-        if let Some(replaced) = self.changes.borrow_mut().rows.insert(key, value) {
-            let freed = key_bytes + size(&replaced) + ITEM_OVERHEAD_BYTES;
+    pub(crate) fn set_row(&self, key: &[u8], value: Option<RowValue<'_>>) {
+        if let Some(replaced_bytes) = self.changes.borrow_mut().rows.set(key, value) {
+            let freed = key.len() + replaced_bytes + ITEM_OVERHEAD_BYTES;
             self.written_bytes.update(|bytes| bytes - freed);
         }
-        self.count_write(key_bytes + value_bytes);
+        self.count_write(key.len() + value.map_or(0, |value| value.len()));
     }
 
     pub(crate) fn set_timer(&self, name: &str, timer: Option<Timer>) {
@@ -179,7 +173,7 @@ impl Draft {
         self.begin_to_store();
         let mut changes = self.changes.borrow_mut();
         changes.delete = true;
-        changes.rows.clear();
+        changes.rows = RowChanges::default();
         changes.timers.clear();
     }
 

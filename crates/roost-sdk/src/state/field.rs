@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::limits;
+use crate::runtime::RowValue;
 use crate::shape::describe::{Described, Stored};
 use crate::shape::{Declared, FieldShape, KeyText, Views, shape_of};
 
@@ -60,8 +61,7 @@ impl Field {
 
     /// With the length of the row's key.
     pub(super) fn get_json(&self, key: &(impl KeyRef + ?Sized)) -> Option<(usize, Bytes)> {
-        with_scratch(|row_key| {
-            self.write_key(key, row_key);
+        self.with_key(key, |row_key| {
             let row = self.draft.written(row_key).unwrap_or_else(|| self.draft.stored(row_key));
             Some((row_key.len(), row?))
         })
@@ -72,21 +72,25 @@ impl Field {
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        self.set_json(key, self.encode(value), !value::is_plain::<V>());
+        with_scratch(|row| {
+            self.write_value(value, row);
+            let value_bytes = row.len();
+            self.write_key(key, row);
+            let (json, row_key) = row.split_at(value_bytes);
+            self.set_row(row_key, RowValue::Lent(json), !value::is_plain::<V>());
+        });
     }
 
-    pub(super) fn set_json(
-        &mut self,
-        key: &(impl KeyRef + ?Sized),
-        json: Bytes,
-        may_have_members: bool,
-    ) {
-        let row_key = self.lasting_key(key);
+    pub(super) fn set_json(&mut self, key: &(impl KeyRef + ?Sized), json: &Bytes) {
+        self.with_key(key, |row_key| self.set_row(row_key, RowValue::Shared(json), true));
+    }
+
+    fn set_row(&self, row_key: &[u8], json: RowValue<'_>, may_have_members: bool) {
         // The new value may be an edit of the old one, made by a client that read it earlier.
         if may_have_members
             && self.is_watched()
-            && self.draft.written(&row_key).is_none()
-            && let Some(old) = self.draft.stored(&row_key)
+            && self.draft.written(row_key).is_none()
+            && let Some(old) = self.draft.stored(row_key)
         {
             self.draft.guard.inspect(self.name, self.views, &old);
         }
@@ -102,13 +106,13 @@ impl Field {
     pub(super) fn push_json(&mut self, item: Bytes) -> u64 {
         let position = self.length();
         self.branch_if_due(position);
-        self.draft.set_row(self.lasting_key(&position), Some(item));
+        self.with_key(&position, |key| self.draft.set_row(key, Some(RowValue::Shared(&item))));
         self.set(&(), &(position + 1));
         position
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
-        self.draft.set_row(self.lasting_key(key), None);
+        self.with_key(key, |row_key| self.draft.set_row(row_key, None));
     }
 
     pub(super) fn range<K: Key, V: Serialize + DeserializeOwned>(
@@ -144,11 +148,20 @@ impl Field {
         key.ok_or_else(|| format!("`{}` has a key of another type", self.name))
     }
 
-    fn write_key(&self, key: &(impl KeyRef + ?Sized), row_key: &mut Vec<u8>) {
-        row_key.extend_from_slice(self.name.as_bytes());
-        row_key.push(0);
-        key.encode(row_key);
-        limits::enforce(row_key.len(), limits::KEY_BYTES, "a key may take");
+    fn write_key(&self, key: &(impl KeyRef + ?Sized), out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(self.name.as_bytes());
+        out.push(0);
+        key.encode(out);
+        limits::enforce(out.len() - start, limits::KEY_BYTES, "a key may take");
+    }
+
+    #[inline]
+    fn with_key<T>(&self, key: &(impl KeyRef + ?Sized), work: impl FnOnce(&[u8]) -> T) -> T {
+        with_scratch(|row_key| {
+            self.write_key(key, row_key);
+            work(row_key)
+        })
     }
 
     pub(super) fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
@@ -156,15 +169,17 @@ impl Field {
     }
 
     pub(super) fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
-        lasting(|json| {
-            let checked = value::encode(value, json).and_then(|read_back| {
-                read_back
-                    .map_or(Ok(()), |it| self.views.check_read_back(self.name, (value, json), &it))
-            });
-            if let Err(why) = checked {
-                panic!("`{}` was given a value that could not be read back: {why}", self.name);
-            }
-        })
+        lasting(|json| self.write_value(value, json))
+    }
+
+    /// `json` must be empty.
+    fn write_value<V: Serialize + DeserializeOwned>(&self, value: &V, json: &mut Vec<u8>) {
+        let checked = value::encode(value, json).and_then(|read_back| {
+            read_back.map_or(Ok(()), |it| self.views.check_read_back(self.name, (value, json), &it))
+        });
+        if let Err(why) = checked {
+            panic!("`{}` was given a value that could not be read back: {why}", self.name);
+        }
     }
 
     pub(super) fn decode<V: Serialize + DeserializeOwned>(

@@ -32,7 +32,7 @@ impl GuestField {
     }
 
     pub fn set(&mut self, key: &impl KeyRef, json: Bytes) {
-        self.field.set_json(key, json, true);
+        self.field.set_json(key, &json);
     }
 
     pub fn remove(&mut self, key: &impl KeyRef) {

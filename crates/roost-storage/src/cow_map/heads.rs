@@ -3,7 +3,7 @@
 //! A search compares these numbers, which fill a few cache lines, and reads a key only on a tie. Keys are
 //! taken as padded with zeros, so heads never disagree with the order of the keys.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::cmp::Ordering;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,20 +19,33 @@ const SHARED_WORDS: usize = 4;
 /// A key that is ready to be looked for in any number of nodes.
 pub struct SoughtKey<'a> {
     pub key: &'a [u8],
-    start: KeyStart,
-    hash: OnceCell<u64>,
+    start: OnceCell<KeyStart>,
+    /// Zero until it is asked for.
+    hash: Cell<u64>,
 }
 
 impl<'a> SoughtKey<'a> {
     #[inline]
     pub fn new(key: &'a [u8]) -> Self {
-        Self { key, start: KeyStart::of(key), hash: OnceCell::new() }
+        Self { key, start: OnceCell::new(), hash: Cell::new(0) }
     }
 
     /// For filters, which only large trees have.
     #[inline]
     pub fn hash(&self) -> u64 {
-        *self.hash.get_or_init(|| xxh3_64(self.key))
+        if self.hash.get() == 0 {
+            self.hash.set(xxh3_64(self.key));
+        }
+        self.hash.get()
+    }
+
+    /// Most keys of a hot object are found, or ruled out, by their hashes alone.
+    #[inline]
+    fn start(&self) -> &KeyStart {
+        self.start.get().unwrap_or_else(|| {
+            _ = self.start.set(KeyStart::of(self.key));
+            self.start.get().expect("it has just been set")
+        })
     }
 }
 
@@ -120,13 +133,13 @@ impl Heads {
         sought: &SoughtKey<'_>,
         key_at: impl Fn(usize) -> &'a [u8],
     ) -> Result<usize, usize> {
-        let shared = sought.start.shared_with(&self.sample);
+        let shared = sought.start().shared_with(&self.sample);
         if shared < self.shared {
-            let is_lower = sought.start.word(shared) < self.sample.word(shared);
+            let is_lower = sought.start().word(shared) < self.sample.word(shared);
             return Err(if is_lower { 0 } else { self.len });
         }
         // Two rounds of comparisons that do not wait for each other are quicker than five halvings.
-        let head = sought.start.word(self.shared);
+        let head = sought.start().word(self.shared);
         let (groups, _) = self.heads.as_chunks::<GROUP_HEADS>();
         let is_below = |own: &u64| usize::from(*own < head);
         let passed = groups[..groups.len() - 1].iter().map(|[.., last]| is_below(last));
@@ -150,14 +163,14 @@ impl Heads {
     #[inline]
     pub fn insert(&mut self, at: usize, new: &SoughtKey<'_>) {
         if self.len == 0 {
-            (self.sample, self.shared) = (new.start, SHARED_WORDS * WORD_BYTES);
+            (self.sample, self.shared) = (*new.start(), SHARED_WORDS * WORD_BYTES);
         }
-        let shared = new.start.shared_with(&self.sample);
+        let shared = new.start().shared_with(&self.sample);
         if shared < self.shared {
             self.share_only(shared);
         }
         self.heads.copy_within(at..self.len, at + 1);
-        self.heads[at] = new.start.word(self.shared);
+        self.heads[at] = new.start().word(self.shared);
         self.len += 1;
     }
 

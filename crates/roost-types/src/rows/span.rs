@@ -118,6 +118,20 @@ pub fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
+/// Lends `prefix` followed by `key`, which spares the copies that returning it would take.
+#[inline]
+pub fn with_joined<T>(prefix: &[u8], key: &[u8], read: impl FnOnce(&[u8]) -> T) -> T {
+    let (mut short, long) = ([0; SHORT_KEY_BYTES], &mut Vec::new());
+    let length = prefix.len() + key.len();
+    let joined = short.get_mut(..length).unwrap_or_else(|| {
+        long.resize(length, 0);
+        long
+    });
+    joined[..prefix.len()].copy_from_slice(prefix);
+    joined[prefix.len()..].copy_from_slice(key);
+    read(joined)
+}
+
 #[inline]
 pub fn join(parts: &[&[u8]]) -> ShortKey {
     // Extending a `SmallVec` part by part takes four times the instructions.

@@ -27,6 +27,10 @@ impl Conduct {
         self.is_set_aside
     }
 
+    pub fn is_forgotten(&self) -> bool {
+        !self.is_set_aside && self.turns_left == 0
+    }
+
     /// A turn begins on a shared thread.
     pub fn on_turn(&mut self) {
         self.turns_left = self.turns_left.saturating_sub(1);

@@ -8,14 +8,12 @@
 mod conduct;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use roost_core::collections::{FairLines, Line};
-use roost_core::ids::{ObjectKey, Version};
+use roost_core::ids::ObjectKey;
 use roost_core::request::Problem;
 use roost_core::time::Instant;
-use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
 use roost_sdk::runtime::Caller;
 
@@ -40,12 +38,8 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(8);
 
 /// A turn whose handler has begun.
 pub struct Running {
-    /// Unique on its node.
-    pub id: u64,
-    pub trace: Option<TraceId>,
     /// Shared with the thread that runs it.
-    pub handler: Arc<Handler>,
-    version: Version,
+    pub handler: Handler,
     /// `None` once it has been abandoned.
     pub turn: Option<OpenTurn>,
     pub is_overdue: bool,
@@ -76,22 +70,10 @@ pub struct Aside {
 }
 
 impl Running {
-    pub fn begin(id: u64, turn: Turn) -> (Self, Arc<Handler>) {
-        let (trace, version) = (turn.trace().copied(), turn.version());
+    pub fn of(turn: Turn) -> Self {
         let (turn, handler) = turn.split();
-        let (turn, handler, ran) = (Some(turn), Arc::new(handler), Duration::ZERO);
-        let running = Self {
-            id,
-            trace,
-            handler: Arc::clone(&handler),
-            version,
-            turn,
-            is_overdue: false,
-            is_counted: false,
-            is_stuck: false,
-            ran,
-        };
-        (running, handler)
+        let (turn, ran) = (Some(turn), Duration::ZERO);
+        Self { handler, turn, is_overdue: false, is_counted: false, is_stuck: false, ran }
     }
 }
 
@@ -99,6 +81,11 @@ impl Aside {
     /// Whether the method's turns come here. Otherwise it may still have threads, in earlier turns.
     pub fn is_in_force(&self) -> bool {
         self.conduct.is_set_aside()
+    }
+
+    /// Whether the method's turns can begin as those of one that has never held up a thread.
+    pub fn is_forgiven(&self) -> bool {
+        self.conduct.is_forgotten() && self.is_idle()
     }
 
     pub fn on_turn_elsewhere(&mut self) {
@@ -136,8 +123,9 @@ impl Aside {
         turn.may_be_skipped()
             && (has_lost_many
                 || hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
-                || hung
-                    .any(|it| it.version == turn.version() && it.handler.caller() == turn.caller()))
+                || hung.any(|it| {
+                    it.handler.version() == turn.version() && it.handler.caller() == turn.caller()
+                }))
     }
 
     pub fn push(&mut self, turn: Turn, now: Instant) {
@@ -150,12 +138,12 @@ impl Aside {
     }
 
     /// Takes over a thread that is stuck in this turn.
-    pub fn adopt(&mut self, running: Running) {
+    pub fn adopt(&mut self, turn: Turn) {
         if !self.running.is_empty() {
             self.conduct.on_stuck_twice();
         }
         self.threads += 1;
-        self.running.push(Running { is_stuck: true, ..running });
+        self.running.push(Running { is_stuck: true, ..Running::of(turn) });
     }
 
     /// `start` starts a thread if one is wanted, and says whether it could. Room is kept for the
@@ -167,7 +155,7 @@ impl Aside {
     }
 
     /// The next turn for a thread. With `None` the thread ends.
-    pub fn begin_turn(&mut self, id: u64) -> Option<Arc<Handler>> {
+    pub fn begin_turn(&mut self) -> Option<Handler> {
         self.tasks_go_first = !self.tasks_go_first;
         let is_for_task = self.tasks_go_first || self.requests.is_empty();
         let task = self.tasks.pop_front_if(|_| is_for_task);
@@ -175,14 +163,12 @@ impl Aside {
             self.threads -= 1;
             return None;
         };
-        let (running, handler) = Running::begin(id, turn);
-        self.running.push(running);
-        Some(handler)
+        Some(self.running.push_mut(Running::of(turn)).handler.clone())
     }
 
     /// Its handler has returned. If it was overdue, its thread ends.
-    pub fn end_turn(&mut self, id: u64, now: Instant, was_slow: bool) -> Running {
-        let position = self.running.iter().position(|running| running.id == id);
+    pub fn end_turn(&mut self, handler: &Handler, now: Instant, was_slow: bool) -> Running {
+        let position = self.running.iter().position(|it| it.handler.is_same_as(handler));
         let ended = self.running.swap_remove(position.expect("it was added as it began"));
         if was_slow {
             self.conduct.on_slow_turn(now);
