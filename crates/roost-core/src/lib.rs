@@ -24,6 +24,7 @@ pub mod route;
 pub mod runner;
 pub mod snapshot;
 pub mod turn;
+mod unsynced;
 pub mod watch;
 
 pub use roost_objects::{self as owner, placement};

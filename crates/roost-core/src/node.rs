@@ -22,6 +22,7 @@ use crate::route::Router;
 use crate::runner::{AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, SharedRunner};
 use crate::snapshot::{KeeperJob, KeeperReport, Snapshots};
 use crate::turn::{FinishedTurn, Ticket, Turn};
+use crate::unsynced::Unsynced;
 
 const OWN_RUNNER: RunnerId = RunnerId(0);
 
@@ -43,7 +44,7 @@ pub struct Start {
 ///    [`finish_turn`](Self::finish_turn).
 /// 3. [`flush`](Self::flush), and act on the outputs. All since the last flush is one batch: one
 ///    log entry for each shard, one packet for each peer and one sync.
-/// 4. Rest for as long as the [cadence](crate::cadence) says, with only step 1 and
+/// 4. Rest for as long as the [cadence](crate::cadence) says, with only step 1, each time followed by
 ///    [`start_sync_and_answer`](Self::start_sync_and_answer). Then wait for an input, or until
 ///    [`wake_at`](Self::wake_at).
 ///
@@ -59,6 +60,7 @@ pub struct Node {
     own_runner: Option<SharedRunner>,
     snapshots: Snapshots,
     router: Router,
+    unsynced: Unsynced,
     /// Flips with each turn, so that neither owners nor read replicas starve the other.
     snapshots_go_first: bool,
 }
@@ -77,6 +79,7 @@ impl Node {
             own_runner: Some(Arc::clone(runners.runner(OWN_RUNNER))),
             runners,
             router: Router::new(&mut cx),
+            unsynced: Unsynced::default(),
             snapshots_go_first: false,
             out: Outbox::default(),
             cx,
@@ -288,6 +291,7 @@ impl Node {
         self.catch_up(now);
         self.shards.plan_flush(&self.cx);
         self.step_own_runner(now, Runner::seal);
+        self.unsynced.release(&mut self.cx, &mut self.out, &self.shards);
         self.settle();
         self.shards.flush(&mut self.cx);
         let Self { out, shards, router, .. } = self;
@@ -359,13 +363,14 @@ impl Node {
         self.take_in(report);
     }
 
-    fn take_in(&mut self, report: Report) {
+    fn take_in(&mut self, mut report: Report) {
         self.runners.on_report(&report);
         self.snapshots.on_report(|runner, mail| self.runners.has_read(runner, mail));
         self.cx.counters.add(&report.counters);
         self.cx.clock.on_news(report.clock);
         self.cx.stamp = self.cx.stamp.max(report.outputs.stamp());
         self.shards.on_report(&mut self.cx, report.raft);
+        self.unsynced.add(report.outputs.drain_unsynced());
         collect(report.outputs, &mut self.out);
     }
 

@@ -75,7 +75,6 @@ pub(super) struct LeaderState {
 #[derive(Clone, Copy, PartialEq)]
 struct LogState {
     committed: LogIndex,
-    synced: LogIndex,
     unanswered: RollCall,
     has_room: bool,
 }
@@ -87,10 +86,8 @@ pub(super) fn may_start_work(cx: &Context, log: &Leader<'_>) -> bool {
 
 impl LogState {
     fn of(cx: &Context, log: &Leader<'_>) -> Self {
-        let (committed, synced) = (log.committed(), log.synced());
         Self {
-            committed,
-            synced,
+            committed: log.committed(),
             unanswered: log.first_unanswered_roll_call(),
             has_room: may_start_work(cx, log),
         }
@@ -415,10 +412,9 @@ impl<'t> Owner<'t> {
         state.output.take_shortcuts(|index, gateway| txn.try_shortcut(index, gateway));
         let (sender, me) = ((txn.shard, epoch), txn.cx.me);
         let (out, log) = txn.outputs_and_log();
-        let condition = |index, gateway| log.condition(me, index, gateway);
-        let sent =
-            state.output.send_provisional(out, now, seen.synced.max(seen.committed), condition)
-                + state.output.release(out, now, sender, seen.committed);
+        let offer = |index, gateway| log.offer(me, index, gateway);
+        let sent = state.output.send_provisional(out, now, log.sealed(), offer)
+            + state.output.release(out, now, sender, seen.committed);
         txn.cx.counters.provisional_replies += sent;
         state.flushed = Some((now, seen));
     }

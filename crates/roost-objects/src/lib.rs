@@ -94,7 +94,7 @@ pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, MAX_REFUSED_SENDS, MAX_UNFINISHED_OUTPUTS, RunNews, objects_with_failed_work,
 };
-pub use self::txn::{EffectRun, OwnerOutputs};
+pub use self::txn::{EffectRun, OwnerOutputs, UnsyncedReplies};
 use self::txn::{Txn, TxnState};
 
 /// While requests never pause, one turn in this many is offered to background work first.
@@ -336,6 +336,20 @@ impl Owners {
                 let txn = &mut Txn::new(cx, &mut self.outputs, shard, txn, log);
                 state.attempts.seal(txn);
                 backup::stamp_open_entry(txn);
+            }
+        }
+    }
+
+    /// Sends the provisional replies that rest on the entries which have just been sealed.
+    pub fn on_sealed(&mut self, cx: &mut Context, shards: &mut LedShards) {
+        for (&shard, (_, state)) in &mut self.leaders {
+            if state.output.awaits_seal()
+                && let Some(log) = shards.leader(shard).filter(|log| log.term() == state.term)
+            {
+                let offer = |index, gateway| log.offer(cx.me, index, gateway);
+                let (out, now) = (&mut self.outputs, cx.now.instant);
+                let sent = state.output.send_provisional(out, now, log.sealed(), offer);
+                cx.counters.provisional_replies += sent;
             }
         }
     }

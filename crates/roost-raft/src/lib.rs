@@ -81,7 +81,7 @@ pub use self::log::founding_preamble;
 use self::log::{Logged, PersistentState, StateChange, preamble, restore};
 use self::replica::Replica;
 use self::replication::DueTimers;
-pub use self::replication::RollCall;
+pub use self::replication::{Offer, RollCall};
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
 use self::timekeeping::TimeNotes;
@@ -455,6 +455,11 @@ impl Shards {
             Some(loan) => loan.summary.commit_term,
             None => Some(self.replicas[&shard].member().state.log().position(applied)?.term),
         }
+    }
+
+    /// False also if a later term has committed an entry since.
+    pub fn is_committed(&self, EntryId { shard, term, index }: EntryId) -> bool {
+        self.applied(shard) >= Some(index) && self.applied_term(shard) == Some(term)
     }
 
     /// What the entries that this node holds of the shard, beyond its rows, do to the space.

@@ -142,11 +142,13 @@ impl Runner {
         shards.plan_flush(cx);
         if Bug::SealBeforeOwners.is_planted() {
             shards.flush(cx);
-            return tell_owners(cx, shards, owners);
+            tell_owners(cx, shards, owners);
+            return owners.on_sealed(cx, shards);
         }
         owners.seal(cx, shards);
         shards.flush(cx);
         tell_owners(cx, shards, owners);
+        owners.on_sealed(cx, shards);
     }
 
     pub(crate) fn report(&mut self) -> Report {

@@ -8,11 +8,12 @@
 
 use std::collections::VecDeque;
 
-use roost_raft::RollCall;
+use roost_raft::{Offer, RollCall};
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use roost_types::time::Instant;
+use roost_types::wire::Message;
 use roost_types::wire::raft::Condition;
 
 use crate::messages::{EffectTicket, Epoch, OwnerMessage, OwnerPayload};
@@ -41,26 +42,26 @@ pub struct HeldReply {
 }
 
 impl HeldReply {
-    /// Returns whether the reply is a provisional one.
-    fn send(
+    /// Also returns its gateway, which shows it to no client until any condition is met.
+    fn into_message(
         self,
-        out: &mut OwnerOutputs,
         now: Instant,
         unanswered: RollCall,
         entry: Option<Condition>,
-    ) -> bool {
+    ) -> (NodeId, Message) {
         let commit = self.since.map(|since| now - since).unwrap_or_default();
         let ReplyTo { gateway, try_id } = self.to;
         let reply =
             Reply { try_id, verdict: self.verdict, timing: Timing { commit, ..self.timing } };
         let read_shortcut = self.read_shortcut.filter(|&(call, _)| call >= unanswered);
-        match read_shortcut {
-            Some((call, no_entry)) => {
-                out.reply_before_roll_call(gateway, reply, call, entry.unwrap_or(no_entry))
+        let message = match (read_shortcut, entry) {
+            (Some((call, no_entry)), _) => {
+                Message::ProvisionalRead(entry.unwrap_or(no_entry), call.0, reply)
             }
-            None => out.reply(gateway, reply, entry),
-        }
-        read_shortcut.is_some() || entry.is_some()
+            (None, Some(condition)) => Message::Provisional(condition, reply),
+            (None, None) => Message::Reply(reply),
+        };
+        (gateway, message)
     }
 }
 
@@ -87,7 +88,12 @@ impl HeldOutput {
         (from, epoch): (ShardId, Epoch),
     ) -> bool {
         match self {
-            Self::Reply(held) => return held.send(out, now, unanswered, None),
+            Self::Reply(held) => {
+                let reply = held.into_message(now, unanswered, None);
+                let is_provisional = !matches!(reply, (_, Message::Reply(_)));
+                out.reply(reply);
+                return is_provisional;
+            }
             Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
                 out.tell_leader(to, OwnerMessage { from, epoch, body });
@@ -116,9 +122,9 @@ pub struct OutputGate {
     unanswered: RollCall,
     /// Answers that need no roll call here, until the next flush decides which way they go.
     new_answers: Vec<(LogIndex, Box<HeldReply>)>,
-    /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
-    unsynced: VecDeque<(LogIndex, Box<HeldReply>)>,
-    /// Tries whose gateways have the reply, until its entry commits. They need a verdict only if the
+    /// Replies with a shortcut, until their entry is sealed. Sorted by index.
+    unsealed: VecDeque<(LogIndex, Box<HeldReply>)>,
+    /// Tries whose replies have gone ahead, until its entry commits. They need a verdict only if the
     /// leader steps down. Sorted by index.
     provisional: VecDeque<(LogIndex, ReplyTo)>,
 }
@@ -181,33 +187,39 @@ impl OutputGate {
             let slot = &mut recent[asked.1.0 as usize % RECENT_FORECASTS];
             slot.take_if(|(known, _)| *known != asked);
             if slot.get_or_insert_with(|| (asked, try_shortcut(until, asked.1))).1 {
-                insert(&mut self.unsynced, until, reply);
+                insert(&mut self.unsealed, until, reply);
             } else {
                 insert(&mut self.held, until, HeldOutput::Reply(reply));
             }
         }
     }
 
-    /// Of the replies with a shortcut that rest on entries up to `through`, sends those that have a
-    /// `condition`. The others wait like any reply. Returns how many it sent. Comes before
+    pub fn awaits_seal(&self) -> bool {
+        !self.unsealed.is_empty()
+    }
+
+    /// Of the replies with a shortcut that rest on entries up to `through`, sends those that have an
+    /// `offer`. The others wait like any reply. Returns how many need not wait for a sync. Comes before
     /// [`Self::release`].
     pub fn send_provisional(
         &mut self,
         out: &mut OwnerOutputs,
         now: Instant,
         through: LogIndex,
-        condition: impl Fn(LogIndex, NodeId) -> Option<Condition>,
+        offer: impl Fn(LogIndex, NodeId) -> Option<Offer>,
     ) -> u64 {
         let mut sent = 0;
-        out.reserve(self.unsynced.partition_point(|(index, _)| *index <= through));
-        while let Some((index, held)) = self.unsynced.pop_front_if(|(index, _)| *index <= through) {
-            let to = held.to;
-            match condition(index, to.gateway) {
-                Some(condition) => {
-                    sent += u64::from(held.send(out, now, self.unanswered, Some(condition)));
-                    insert(&mut self.provisional, index, to);
-                }
-                None => insert(&mut self.held, index, HeldOutput::Reply(held)),
+        while let Some((index, held)) = self.unsealed.pop_front_if(|(index, _)| *index <= through) {
+            let Some(Offer { condition, once_synced }) = offer(index, held.to.gateway) else {
+                insert(&mut self.held, index, HeldOutput::Reply(held));
+                continue;
+            };
+            insert(&mut self.provisional, index, held.to);
+            let reply = held.into_message(now, self.unanswered, Some(condition));
+            sent += u64::from(once_synced.is_none());
+            match once_synced {
+                Some(record) => out.reply_once_synced(now, (condition.entry, record), reply),
+                None => out.reply(reply),
             }
         }
         sent
@@ -232,7 +244,7 @@ impl OutputGate {
 
     pub fn validate(&self) {
         assert!(self.held.iter().map(|(index, _)| index).is_sorted());
-        assert!(self.unsynced.iter().map(|(index, _)| index).is_sorted());
+        assert!(self.unsealed.iter().map(|(index, _)| index).is_sorted());
         assert!(self.provisional.iter().map(|(index, _)| index).is_sorted());
         assert!(self.called.iter().map(|(call, ..)| call).is_sorted());
     }
@@ -298,8 +310,7 @@ pub fn disown(out: &mut OwnerOutputs, shard: ShardId, leader: Option<NodeId>, to
 
 #[cfg(test)]
 mod tests {
-
-    use roost_types::wire::Message;
+    use roost_storage::RecordSeq;
 
     use super::*;
     use roost_types::ids::{Term, Version};
@@ -324,9 +335,10 @@ mod tests {
         (gate, OwnerOutputs::default())
     }
 
-    fn condition(index: LogIndex, _: NodeId) -> Option<Condition> {
+    fn condition(index: LogIndex, _: NodeId) -> Option<Offer> {
         let entry = EntryId { shard: SHARD, term: Term(1), index };
-        Some(Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) })
+        let condition = Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) };
+        Some(Offer { condition, once_synced: None })
     }
 
     fn sent(out: &mut OwnerOutputs) -> Vec<&'static str> {
@@ -345,7 +357,18 @@ mod tests {
     }
 
     #[test]
-    fn a_provisional_reply_waits_for_the_leaders_sync_and_replaces_the_usual_one() {
+    fn a_provisional_reply_whose_entry_is_not_synced_is_left_for_the_node_to_hold() {
+        let (mut gate, mut out) = gate_with_answer(true);
+        let once_synced = Some(RecordSeq(3));
+        let offer = |index, gateway| Some(Offer { once_synced, ..condition(index, gateway)? });
+        assert_eq!(gate.send_provisional(&mut out, NOW, ENTRY, offer), 0);
+        assert!(sent(&mut out).is_empty());
+        let held = out.drain_unsynced().map(|it| (it.entry.index, it.record, it.replies.len()));
+        assert_eq!(Vec::from_iter(held), [(ENTRY, RecordSeq(3), 1)]);
+    }
+
+    #[test]
+    fn a_provisional_reply_waits_for_its_entrys_seal_and_replaces_the_usual_one() {
         let (mut gate, mut out) = gate_with_answer(true);
         gate.send_provisional(&mut out, NOW, BEFORE, condition);
         assert!(sent(&mut out).is_empty());
@@ -372,7 +395,7 @@ mod tests {
     fn gate_with_read(has_entry_shortcut: bool) -> (OutputGate, OwnerOutputs) {
         let (mut gate, out) = gate_with_answer(false);
         gate.take_read_shortcuts(|gateway| {
-            Some(RollCall(Instant(5))).zip(condition(LogIndex(0), gateway))
+            Some((RollCall(Instant(5)), condition(LogIndex(0), gateway)?.condition))
         });
         gate.take_shortcuts(|_, _| has_entry_shortcut);
         (gate, out)

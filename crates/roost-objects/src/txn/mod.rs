@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::capture::ChangeBuffer;
 pub use self::deploy::Deploys;
-pub use self::outputs::{EffectRun, OwnerOutputs};
+pub use self::outputs::{EffectRun, OwnerOutputs, UnsyncedReplies};
 pub use self::writer::RowWriter;
 use crate::rows::{
     Floor, RowsExt, UNUSED_SLOTS, VERSION_FLOOR, floor_in, slot_space, version_floor,

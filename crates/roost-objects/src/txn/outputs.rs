@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 use roost_api::runtime::Failure;
-use roost_raft::RollCall;
+use roost_storage::RecordSeq;
 use roost_types::codec;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
+use roost_types::request::{Delivery, Location, ReplyTo, Verdict};
 use roost_types::time::Instant;
 use roost_types::trace::TraceId;
 use roost_types::wire::broadcast::Broadcast;
 use roost_types::wire::objects::{EntryStamp, Epoch, OwnerMessage, OwnerPayload};
-use roost_types::wire::raft::Condition;
+use roost_types::wire::raft::EntryId;
 use roost_types::wire::residents::DirectoryMessage;
 use roost_types::wire::{Address, HotSpot, LoadReport, Message};
 
@@ -20,6 +20,7 @@ use crate::messages::EffectTicket;
 #[derive(Default)]
 pub struct OwnerOutputs {
     messages: Vec<(Address, Message)>,
+    unsynced: Vec<UnsyncedReplies>,
     pub effects: Vec<EffectRun>,
     /// At least that of every entry of these leaders, and of every message that they have had.
     stamp: EntryStamp,
@@ -27,13 +28,13 @@ pub struct OwnerOutputs {
 
 impl OwnerOutputs {
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.effects.is_empty()
+        self.messages.is_empty() && self.unsynced.is_empty() && self.effects.is_empty()
     }
 
     /// Leaves room for as many again.
     pub fn take(&mut self) -> Self {
         let messages = Vec::with_capacity(self.messages.len());
-        std::mem::replace(self, Self { messages, effects: Vec::new(), stamp: self.stamp })
+        std::mem::replace(self, Self { messages, stamp: self.stamp, ..Self::default() })
     }
 
     pub fn stamp(&self) -> EntryStamp {
@@ -44,33 +45,33 @@ impl OwnerOutputs {
         self.stamp = self.stamp.max(stamp);
     }
 
-    pub(crate) fn reserve(&mut self, messages: usize) {
-        self.messages.reserve(messages);
-    }
-
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Address, Message)> {
         self.messages.drain(..)
     }
 
-    /// The gateway shows it to no client until any `condition` is met.
-    pub(crate) fn reply(&mut self, gateway: NodeId, reply: Reply, condition: Option<Condition>) {
-        let message = match condition {
-            Some(condition) => Message::Provisional(condition, reply),
-            None => Message::Reply(reply),
-        };
-        self.messages.push((Address::Node(gateway), message));
+    pub fn drain_unsynced(&mut self) -> impl Iterator<Item = UnsyncedReplies> {
+        self.unsynced.drain(..)
     }
 
-    /// The gateway also holds it until a quorum has answered the roll call.
-    pub(crate) fn reply_before_roll_call(
+    pub(crate) fn reply(&mut self, (gateway, reply): (NodeId, Message)) {
+        self.messages.push((Address::Node(gateway), reply));
+    }
+
+    pub(crate) fn reply_once_synced(
         &mut self,
-        gateway: NodeId,
-        reply: Reply,
-        call: RollCall,
-        condition: Condition,
+        now: Instant,
+        (entry, record): (EntryId, RecordSeq),
+        reply: (NodeId, Message),
     ) {
-        self.messages
-            .push((Address::Node(gateway), Message::ProvisionalRead(condition, call.0, reply)));
+        match self.unsynced.last_mut().filter(|last| last.entry == entry) {
+            Some(last) => last.replies.push(reply),
+            None => self.unsynced.push(UnsyncedReplies {
+                entry,
+                record,
+                since: now,
+                replies: vec![reply],
+            }),
+        }
     }
 
     /// Tells a gateway what became of one try of its request.
@@ -123,6 +124,16 @@ impl OwnerOutputs {
     pub(crate) fn tell_hot_spots(&mut self, node: NodeId, spots: Vec<HotSpot>) {
         self.messages.push((Address::Node(node), Message::HotSpots(spots)));
     }
+}
+
+/// Provisional replies that must not leave the node before their entry is synced there, or committed.
+pub struct UnsyncedReplies {
+    pub entry: EntryId,
+    /// The entry's, in the node's log.
+    pub record: RecordSeq,
+    pub since: Instant,
+    /// Each with its gateway.
+    pub replies: Vec<(NodeId, Message)>,
 }
 
 pub struct EffectRun {

@@ -13,7 +13,7 @@ use super::{Leadership, Withheld};
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
-use crate::replication::{FollowerProgress, Forecast, RollCall, gateway_condition};
+use crate::replication::{FollowerProgress, Forecast, Offer, RollCall, gateway_condition};
 use crate::roster;
 
 /// The most that may be written and not yet committed, give or take a turn.
@@ -136,9 +136,9 @@ impl<'a> Leader<'a> {
         self.member.state.commit()
     }
 
-    /// The leader's own copy is synced through here.
-    pub fn synced(&self) -> LogIndex {
-        self.member.state.durable()
+    /// The last entry before the open one.
+    pub fn sealed(&self) -> LogIndex {
+        self.member.state.log().last_index()
     }
 
     /// Has followers tell the gateway when they have synced the entry, if that would save time.
@@ -158,10 +158,10 @@ impl<'a> Leader<'a> {
         self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site);
     }
 
-    /// `Some` if a reply that rests on the entry may go to the gateway now, as a provisional one.
+    /// `Some` if a reply that rests on the sealed entry may go to the gateway as a provisional one.
     /// The gateway is then told when the entry commits.
-    pub fn condition(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Condition> {
-        self.leadership.shortcuts.condition(me, self.member, index, gateway)
+    pub fn offer(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Offer> {
+        self.leadership.shortcuts.offer(me, self.member, index, gateway)
     }
 
     /// Once this has been answered, no other leader had been elected by now.

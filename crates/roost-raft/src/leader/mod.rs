@@ -464,6 +464,12 @@ impl Leadership {
         &self.followers
     }
 
+    /// Whether its own sync may be all that a commit lacks. Otherwise the next ack is soon enough to
+    /// take note of that sync.
+    pub fn awaits_own_sync(&self, state: &PersistentState) -> bool {
+        self.followers.iter().any(|it| it.matched > state.durable())
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
     }

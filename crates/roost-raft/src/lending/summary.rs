@@ -18,7 +18,7 @@ pub struct LeaderSummary {
     pub membership: Arc<Membership>,
     /// It steps down then, unless it hears from a quorum.
     pub supported_until: Instant,
-    /// Its own copy of an entry is not yet durable.
+    /// A follower has synced an entry whose own copy is not yet durable.
     pub awaits_sync: bool,
     lease_until: Instant,
     can_commit: bool,
@@ -39,7 +39,7 @@ impl LeaderSummary {
             is_readable: member.is_readable(),
             membership: Arc::clone(state.log().membership()),
             supported_until: leadership.lease().supported_until(),
-            awaits_sync: state.durable() < state.log().last_index(),
+            awaits_sync: leadership.awaits_own_sync(state),
             lease_until: leadership.lease().held_until(),
             can_commit: leadership.can_commit(now, state),
             ahead_of_gateways_until: leadership.ahead_of_gateways_at(Instant(u64::MAX), commit),

@@ -255,6 +255,14 @@ impl PersistentState {
         if Bug::ReplyBeforeSync.is_planted() { self.log.last_index() } else { self.durable }
     }
 
+    /// The record that will make this entry of a whole log durable, unless it is already.
+    pub fn unsynced_record_of(&self, index: LogIndex) -> Option<RecordSeq> {
+        (self.durable() < index).then(|| {
+            let found = self.syncing.iter().find(|&&(_, through)| through >= index);
+            found.expect("every entry is durable or being synced").0
+        })
+    }
+
     /// Whom a recovery must hear from: the voters of the committed membership and of every later
     /// one.
     pub fn electorate(&self) -> Vec<NodeId> {

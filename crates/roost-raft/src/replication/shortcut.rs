@@ -1,6 +1,6 @@
 //! Commit in three hops: followers tell a gateway themselves that they have synced an entry.
 //!
-//! The leader sends its reply as a provisional one once its own copy is synced, and the gateway
+//! The leader's node sends the reply as a provisional one once its own copy is synced, and the gateway
 //! holds that until two followers have reported. So a client may learn of a commit before the
 //! leader does. When the leader does learn, it tells the gateway too, in case a report was lost.
 //! If one of the two is late, the other followers are asked as well.
@@ -11,6 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_storage::RecordSeq;
 use roost_types::Context;
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::{LogIndex, NodeId};
@@ -36,6 +37,14 @@ const TIGHT: Duration = Duration::from_micros(6500);
 
 /// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
 const MAX_OWED: usize = 4096;
+
+/// The terms on which a reply may go ahead of its entry's commit.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub condition: Condition,
+    /// The reply counts as the leader's copy, so it must not leave before this record is on disk.
+    pub once_synced: Option<RecordSeq>,
+}
 
 /// A leader's shortcuts, each until its gateway has been told of the commit.
 #[derive(Default)]
@@ -204,22 +213,22 @@ impl Shortcuts {
         Some(pair)
     }
 
-    /// What a reply that rests on the entry must wait for at the gateway, if it may be sent now.
-    pub fn condition(
+    /// For a reply that rests on the entry, if that is sealed and has a shortcut to the gateway.
+    pub fn offer(
         &self,
         me: NodeId,
         member: &Member,
         index: LogIndex,
         gateway: NodeId,
-    ) -> Option<Condition> {
+    ) -> Option<Offer> {
         let state = &member.state;
-        let is_pending = state.commit() < index && index <= state.durable();
-        if !is_pending || !self.has(index, gateway) {
+        if index <= state.commit() || !self.has(index, gateway) {
             return None;
         }
         let is_own = state.log().entry(index).is_some_and(|entry| entry.term == state.term());
         assert!(is_own, "an earlier term's entry never commits by a count of copies");
-        gateway_condition(me, member, index)
+        let condition = gateway_condition(me, member, index)?;
+        Some(Offer { condition, once_synced: state.unsynced_record_of(index) })
     }
 
     /// Whether any entry after this one has a shortcut.

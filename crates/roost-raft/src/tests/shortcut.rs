@@ -3,9 +3,9 @@
 use roost_storage::{Patch, Space};
 use roost_types::cluster::MapChange;
 use roost_types::ids::{LogIndex, NodeId};
-use roost_types::wire::raft::Condition;
 
 use super::rig::{Rig, SHARD, ms};
+use crate::Offer;
 
 const GATEWAY: NodeId = NodeId(1);
 
@@ -20,9 +20,9 @@ fn write(rig: &mut Rig) -> (LogIndex, bool) {
     written.expect("it runs")
 }
 
-fn condition(rig: &mut Rig, index: LogIndex) -> Option<Condition> {
+fn offer(rig: &mut Rig, index: LogIndex) -> Option<Offer> {
     let shards = &mut rig.machine(0).process.as_mut()?.shards;
-    shards.leader(SHARD)?.condition(NodeId(0), index, GATEWAY)
+    shards.leader(SHARD)?.offer(NodeId(0), index, GATEWAY)
 }
 
 #[test]
@@ -30,11 +30,15 @@ fn a_reply_may_be_provisional_from_the_leaders_sync_until_its_commit() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(100));
     let (index, is_taken) = write(&mut rig);
-    assert!(is_taken && condition(&mut rig, index).is_none());
+    let record = offer(&mut rig, index).and_then(|it| it.once_synced).expect("it waits for a sync");
+    let synced = |rig: &Rig| rig.process(0).expect("it runs").shards.storage().synced();
+    assert!(is_taken && synced(&rig) < record);
     rig.run_for(ms(1));
-    assert_eq!(condition(&mut rig, index).map(|it| it.entry.index), Some(index));
+    let Offer { condition, once_synced } = offer(&mut rig, index).expect("it is not committed");
+    assert_eq!((condition.entry.index, once_synced), (index, None));
+    assert!(synced(&rig) >= record);
     rig.run_for(ms(10));
-    assert!(condition(&mut rig, index).is_none());
+    assert!(offer(&mut rig, index).is_none());
 }
 
 #[test]
@@ -55,6 +59,6 @@ fn no_reply_is_provisional_while_two_majorities_are_needed() {
     rig.isolate(0);
     rig.run_for(ms(1));
     assert!(latest.1 && rig.status(0).unwrap().commit < latest.0);
-    assert!(condition(&mut rig, latest.0).is_none());
+    assert!(offer(&mut rig, latest.0).is_none());
     assert!(!write(&mut rig).1);
 }
