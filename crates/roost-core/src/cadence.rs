@@ -4,8 +4,11 @@
 //! each client, a sync, and the wake-ups around those. Without pacing, a node makes many small
 //! batches, and its thread is full at a third of the load that it could serve. So the rate of
 //! packets is limited: after each batch a busy node rests, for longer the more packets it sent.
-//! Nothing is dropped. Only batches wait: a resting node still hears its peers and its disk, and
-//! [starts syncs and answers](crate::Node::start_sync_and_answer), since those cost no packets.
+//! Nothing is dropped. Only packets wait: a resting node still takes all that comes, passes calls to
+//! its shard threads, and [starts syncs and answers](crate::Node::start_sync_and_answer).
+//!
+//! A follower's reports wait for a sync and then for a batch. So if a sync ends about when the rest
+//! would, the rest ends with it.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
 //! node answers by itself send none, so a client that makes them one after another is never slowed.
@@ -21,6 +24,7 @@ use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 use smallvec::SmallVec;
 
+use crate::Node;
 use crate::io::Output;
 
 /// The time that each packet takes up, so a node sends 6,250 a second, unless to many peers.
@@ -29,6 +33,8 @@ const SPACING: Duration = Duration::from_micros(160);
 const LONGEST: Duration = Duration::from_micros(640);
 /// A driver that runs no handlers and serves no clients has the time for more batches.
 const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(440);
+/// A rest is shortened or lengthened by this part of it at most, to end with a sync.
+const PLAY: u32 = 4;
 /// A node is busy once it is this far ahead of its packets' spacing, so that a burst is not slowed.
 const BURST: Duration = SPACING.saturating_mul(40);
 
@@ -44,7 +50,11 @@ pub struct Cadence {
     /// When a node that is not busy could have sent all packets so far. At most two bursts ahead.
     sent_by: Instant,
     /// At most [`LONGEST`] after the last batch began.
-    rests_until: Instant,
+    rest_ends: Instant,
+    /// How far that may move for a sync.
+    play: Duration,
+    /// The sync in flight should end within that.
+    awaits_sync: bool,
     /// When the first round of the batch began, if that is still open.
     open_since: Option<Instant>,
 }
@@ -74,16 +84,31 @@ impl Cadence {
         self.spend(began, addressees(outputs).len() as u32);
     }
 
-    /// The next batch should not begin before this, whatever arrives or falls due.
+    /// The next batch should not begin before this, unless a sync ends.
     pub fn rests_until(&self) -> Instant {
-        self.rests_until
+        if self.awaits_sync { self.rest_ends + self.play } else { self.rest_ends }
+    }
+
+    /// Called in each round once its inputs are in, and again at its end.
+    pub fn follow_sync(&mut self, node: &Node) {
+        self.expect_sync(node.shards().storage().sync_ends_at());
+    }
+
+    fn expect_sync(&mut self, ends_at: Option<Instant>) {
+        if self.awaits_sync && ends_at.is_none() {
+            self.rest_ends = self.rest_ends - std::mem::take(&mut self.play);
+        }
+        let window = self.rest_ends - self.play..self.rest_ends + self.play;
+        self.awaits_sync = ends_at.is_some_and(|at| window.contains(&at));
     }
 
     fn spend(&mut self, began: Instant, packets: u32) {
+        (self.play, self.awaits_sync) = Default::default();
         self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
             let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
-            self.rests_until = began + (SPACING * packets).min(longest);
+            let rest = (SPACING * packets).min(longest);
+            (self.rest_ends, self.play) = (began + rest, rest / PLAY);
         }
     }
 }
@@ -145,6 +170,20 @@ mod tests {
     fn shard_threads_shorten_the_longest_rest() {
         let threaded = || Node { cadence: Cadence::new(2), ..Node::new() };
         assert_eq!([1, 3, 30].map(|packets| threaded().run(1000, packets, 10)), [160, 440, 440]);
+    }
+
+    #[test]
+    fn a_rest_ends_with_a_sync_that_ends_within_a_quarter_of_it() {
+        // How long the rest may last while the sync is in flight, and once it has ended.
+        let rests = [400, 500, 700, 900].map(|sync_micros| {
+            let mut node = Node::new();
+            node.run(1000, 30, 10);
+            [Some(node.now + Duration::from_micros(sync_micros)), None].map(|ends_at| {
+                node.cadence.expect_sync(ends_at);
+                (node.cadence.rests_until() - node.now).as_micros()
+            })
+        });
+        assert_eq!(rests, [[640, 640], [800, 480], [800, 480], [640, 640]]);
     }
 
     #[test]

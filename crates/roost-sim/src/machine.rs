@@ -382,15 +382,13 @@ impl Sim {
         let (turns_elsewhere, writes_elsewhere) = process.reported_turns();
         let had_input = process.take_in(now, &mut work);
         let mut outputs = Vec::new();
+        process.cadence.follow_sync(&process.node);
         let is_resting = now.instant < process.cadence.rests_until();
         if is_resting || had_input && process.cadence.answers_early() {
             process.node.start_sync_and_answer(&mut outputs);
         }
-        let mut worked = had_input;
-        if !is_resting {
-            work.hand_offs += self.post_parcels(id);
-            worked |= self.run_turns(id, now, &work);
-        }
+        work.hand_offs += self.post_parcels(id);
+        let worked = !is_resting && self.run_turns(id, now, &work) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         if self.hazards.fickle_promise == 0.0 {
@@ -413,6 +411,7 @@ impl Sim {
         }
         let starvation = self.machines[id.0 as usize].starvation;
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
+        process.cadence.follow_sync(&process.node);
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before - writes_elsewhere;
         let turns = process.node.context().counters.turns - turns_before;

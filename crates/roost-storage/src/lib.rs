@@ -196,6 +196,11 @@ impl Storage {
         self.0.log.read().wal.syncing_since()
     }
 
+    /// When the sync in flight will end, if it takes as long as the last few.
+    pub fn sync_ends_at(&self) -> Option<Instant> {
+        self.0.log.read().wal.sync_ends_at()
+    }
+
     /// A read of the store has been open since then at least, as of the last flush.
     pub fn reading_since(&self) -> Option<Instant> {
         self.0.log.read().reading_since

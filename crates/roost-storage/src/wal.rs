@@ -232,6 +232,10 @@ impl Wal {
     pub fn syncing_since(&self) -> Option<Instant> {
         self.syncing_since
     }
+
+    pub fn sync_ends_at(&self) -> Option<Instant> {
+        Some(self.syncing_since? + self.sync_time)
+    }
 }
 
 /// Every whole record after a checkpoint, in order. Each frame is read again as its turn comes.

@@ -60,7 +60,9 @@ pub struct Driver {
     peer_reads: Vec<PeerRead>,
     next_client: u64,
     cadence: Cadence,
-    /// This round has brought a request.
+    /// This round ends no batch.
+    is_resting: bool,
+    /// This batch has brought a request since its last round.
     has_request: bool,
     /// When the round began that has left the runtime to run turns, and is yet to end.
     mid_round: Option<Instant>,
@@ -101,6 +103,7 @@ impl Driver {
             answers: Answers::default(),
             peer_reads: Vec::new(),
             next_client: 0,
+            is_resting: false,
             has_request: false,
             mid_round: None,
             core_due: Instant::default(),
@@ -114,9 +117,7 @@ impl Driver {
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
         let mid_round = self.mid_round.take();
-        if mid_round.is_none() && self.is_resting() {
-            self.listen(cx);
-        } else if mid_round.is_some() || self.gather(cx) {
+        if mid_round.is_some() || self.gather(cx) {
             let (node, began) = (self.node.clone(), mid_round.unwrap_or_else(clock::instant));
             let mut core = node.core.lock();
             if mid_round.is_none()
@@ -125,9 +126,14 @@ impl Driver {
                 self.mid_round = Some(began);
                 return Poll::Ready(pause);
             }
-            let due = began.min(self.core_due.max(self.cadence.rests_until()));
-            self.end_round(&mut core, began);
-            self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
+            if self.is_resting {
+                self.core_due = self.core_due.min(began);
+            } else {
+                let due = began.min(self.batch_due());
+                self.end_batch(&mut core, began);
+                self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
+            }
+            self.cadence.follow_sync(&core);
         }
         let metrics = &self.node.metrics;
         let load = self.load.review(clock::instant(), metrics, &self.shards, &mut self.hold_ups);
@@ -136,14 +142,14 @@ impl Driver {
         Poll::Pending
     }
 
-    fn is_resting(&self) -> bool {
-        clock::instant() < self.cadence.rests_until()
+    fn batch_due(&self) -> Instant {
+        self.core_due.max(self.cadence.rests_until())
     }
 
     /// Sends what is queued, and arranges to be woken. In a rest no client or shard thread wakes it.
     fn wait(&mut self, cx: &mut Context<'_>) {
         let links_due = self.links.transmit();
-        let round_due = match self.is_resting() {
+        let round_due = match clock::instant() < self.cadence.rests_until() {
             true => self.cadence.rests_until(),
             false if self.node.inbox.poll_events(cx).is_ready() => Instant::default(),
             false => self.core_due,
@@ -155,39 +161,18 @@ impl Driver {
         }
     }
 
-    /// In a rest, does all that peers and the disk call for short of a batch.
-    fn listen(&mut self, cx: &mut Context<'_>) {
-        self.take_inputs(cx);
-        if !self.inputs.is_empty() {
-            let node = self.node.clone();
-            let (mut core, now) = (node.core.lock(), clock::now());
-            self.handle_inputs(now, &mut core);
-            core.start_sync_and_answer(&mut self.outputs);
-            self.act_on_outputs(now.instant, &core);
-            self.core_due = self.core_due.min(self.cadence.rests_until());
-        }
-    }
-
-    fn take_inputs(&mut self, cx: &mut Context<'_>) {
-        self.inputs.extend(self.disks.take_event().map(Input::Disk));
-        self.links.receive(cx, &mut self.inputs);
-    }
-
     /// Returns whether the core has work. Often only a link has.
     fn gather(&mut self, cx: &mut Context<'_>) -> bool {
+        self.inputs.extend(self.disks.take_event().map(Input::Disk));
+        self.links.receive(cx, &mut self.inputs);
         self.node.inbox.take(&mut self.events);
-        self.take_inputs(cx);
-        !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
+        !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.batch_due()
     }
 
+    /// Does all that costs no packet.
     fn begin_round(&mut self, core: &mut Node) -> Option<Pause> {
         let (now, mut events) = (clock::now(), std::mem::take(&mut self.events));
-        let goes_ahead = !self.inputs.is_empty() && self.cadence.answers_early();
         self.handle_inputs(now, core);
-        if goes_ahead {
-            core.start_sync_and_answer(&mut self.outputs);
-            self.act_on_outputs(now.instant, core);
-        }
         for event in events.drain(..) {
             if matches!(event, Event::Stop) {
                 return Some(Pause::Stop);
@@ -197,7 +182,13 @@ impl Driver {
         self.events = events;
         self.take_reports(core);
         self.shards.post(now.instant, core.take_parcels());
-        core.next_turn(now).map(Pause::Turns)
+        self.cadence.follow_sync(core);
+        self.is_resting = clock::instant() < self.cadence.rests_until();
+        if self.is_resting || self.cadence.answers_early() {
+            core.start_sync_and_answer(&mut self.outputs);
+            self.act_on_outputs(now.instant, core);
+        }
+        if self.is_resting { None } else { core.next_turn(now).map(Pause::Turns) }
     }
 
     fn handle_inputs(&mut self, now: Now, core: &mut Node) {
@@ -233,7 +224,7 @@ impl Driver {
         }
     }
 
-    fn end_round(&mut self, core: &mut Node, began: Instant) {
+    fn end_batch(&mut self, core: &mut Node, began: Instant) {
         self.load.count_round(self.next_client + core.context().counters.turns);
         self.take_reports(core);
         // A sync often ends during a round. Its news then leaves with this batch, and the next starts.
