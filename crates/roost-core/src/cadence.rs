@@ -19,10 +19,10 @@
 
 use std::time::Duration;
 
+use roost_types::Context;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::NodeId;
 use roost_types::time::Instant;
-use smallvec::SmallVec;
 
 use crate::Node;
 use crate::io::Output;
@@ -79,9 +79,14 @@ impl Cadence {
     }
 
     /// Ends a batch with these outputs. Its last round `began` then.
-    pub fn on_batch(&mut self, began: Instant, outputs: &[Output]) {
-        let began = self.open_since.take().unwrap_or(began);
-        self.spend(began, addressees(outputs).len() as u32);
+    pub fn on_batch(&mut self, cx: &Context, began: Instant, outputs: &[Output]) {
+        let mut peers = roost_transport::addressees(outputs.iter().filter_map(|it| match *it {
+            Output::Send(peer, _) => Some(peer),
+            _ => None,
+        }));
+        // Far links then have a thread, and a beat, of their own.
+        peers.retain(|peer| !(self.has_shard_threads && cx.map.is_far_link(cx.me, *peer)));
+        self.spend(began, peers.len() as u32);
     }
 
     /// The next batch should not begin before this, unless a sync ends.
@@ -103,6 +108,7 @@ impl Cadence {
     }
 
     fn spend(&mut self, began: Instant, packets: u32) {
+        let began = self.open_since.take().unwrap_or(began);
         (self.play, self.awaits_sync) = Default::default();
         self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
@@ -117,15 +123,6 @@ impl Cadence {
 pub fn commit_rtt(map: &ClusterMap, me: NodeId) -> Duration {
     let site = map.node(me).site;
     map.site(site).nearest.get(1).map(|&second| map.rtt(site, second)).unwrap_or_default()
-}
-
-/// The peers that get a packet, each once.
-pub fn addressees(outputs: &[Output]) -> SmallVec<[NodeId; 16]> {
-    let sends = outputs.iter().filter_map(|output| match *output {
-        Output::Send(peer, _) => Some(peer),
-        _ => None,
-    });
-    roost_transport::addressees(sends)
 }
 
 #[cfg(test)]
@@ -192,7 +189,7 @@ mod tests {
         let (mut cadence, in_one_room) = (Cadence::default(), Duration::ZERO);
         let mut round = |millis| cadence.stays_open(at(millis), at(millis + 1), in_one_room);
         assert_eq!([0, 1, 2].map(&mut round), [true, true, false]);
-        cadence.on_batch(at(2), &[]);
+        cadence.spend(at(2), 0);
         assert!(cadence.stays_open(at(3), at(4), in_one_room));
         assert!(!Cadence::default().stays_open(at(0), at(0), Duration::from_millis(1)));
     }

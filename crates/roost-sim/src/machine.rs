@@ -404,7 +404,7 @@ impl Sim {
                 process.node.flush_answers(now, &mut outputs);
             } else {
                 process.node.flush(now, &mut outputs);
-                process.cadence.on_batch(now.instant, &outputs);
+                process.cadence.on_batch(process.node.context(), now.instant, &outputs);
             }
             work.hand_offs += self.post_parcels(id);
             self.post_keeper_job(id);

@@ -241,7 +241,7 @@ impl Driver {
             self.node.metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
             self.core_due = self.shards.wake_at().into_iter().fold(core.wake_at(), Instant::min);
-            self.cadence.on_batch(began, &self.outputs);
+            self.cadence.on_batch(core.context(), began, &self.outputs);
         }
         self.act_on_outputs(now.instant, core);
         if let Some((thread, job)) = self.keeper.as_ref().zip(core.take_keeper_job()) {
