@@ -81,7 +81,7 @@ pub use self::log::founding_preamble;
 use self::log::{Logged, PersistentState, StateChange, preamble, restore};
 use self::replica::Replica;
 use self::replication::DueTimers;
-pub use self::replication::{Offer, RollCall};
+pub use self::replication::{ReplyOffer, RollCall};
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
 use self::timekeeping::TimeNotes;

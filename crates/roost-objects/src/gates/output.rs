@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use roost_raft::{Offer, RollCall};
+use roost_raft::{ReplyOffer, RollCall};
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
@@ -206,11 +206,11 @@ impl OutputGate {
         out: &mut OwnerOutputs,
         now: Instant,
         through: LogIndex,
-        offer: impl Fn(LogIndex, NodeId) -> Option<Offer>,
+        offer: impl Fn(LogIndex, NodeId) -> Option<ReplyOffer>,
     ) -> u64 {
         let mut sent = 0;
         while let Some((index, held)) = self.unsealed.pop_front_if(|(index, _)| *index <= through) {
-            let Some(Offer { condition, once_synced }) = offer(index, held.to.gateway) else {
+            let Some(ReplyOffer { condition, once_synced }) = offer(index, held.to.gateway) else {
                 insert(&mut self.held, index, HeldOutput::Reply(held));
                 continue;
             };
@@ -335,10 +335,10 @@ mod tests {
         (gate, OwnerOutputs::default())
     }
 
-    fn condition(index: LogIndex, _: NodeId) -> Option<Offer> {
+    fn condition(index: LogIndex, _: NodeId) -> Option<ReplyOffer> {
         let entry = EntryId { shard: SHARD, term: Term(1), index };
         let condition = Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) };
-        Some(Offer { condition, once_synced: None })
+        Some(ReplyOffer { condition, once_synced: None })
     }
 
     fn sent(out: &mut OwnerOutputs) -> Vec<&'static str> {
@@ -360,7 +360,7 @@ mod tests {
     fn a_provisional_reply_whose_entry_is_not_synced_is_left_for_the_node_to_hold() {
         let (mut gate, mut out) = gate_with_answer(true);
         let once_synced = Some(RecordSeq(3));
-        let offer = |index, gateway| Some(Offer { once_synced, ..condition(index, gateway)? });
+        let offer = |index, gateway| Some(ReplyOffer { once_synced, ..condition(index, gateway)? });
         assert_eq!(gate.send_provisional(&mut out, NOW, ENTRY, offer), 0);
         assert!(sent(&mut out).is_empty());
         let held = out.drain_unsynced().map(|it| (it.entry.index, it.record, it.replies.len()));

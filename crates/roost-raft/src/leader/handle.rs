@@ -13,7 +13,7 @@ use super::{Leadership, Withheld};
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
-use crate::replication::{FollowerProgress, Forecast, Offer, RollCall, gateway_condition};
+use crate::replication::{FollowerProgress, Forecast, ReplyOffer, RollCall, gateway_condition};
 use crate::roster;
 
 /// The most that may be written and not yet committed, give or take a turn.
@@ -160,7 +160,7 @@ impl<'a> Leader<'a> {
 
     /// `Some` if a reply that rests on the sealed entry may go to the gateway as a provisional one.
     /// The gateway is then told when the entry commits.
-    pub fn offer(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Offer> {
+    pub fn offer(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<ReplyOffer> {
         self.leadership.shortcuts.offer(me, self.member, index, gateway)
     }
 

@@ -23,5 +23,5 @@ pub use self::progress::FollowerProgress;
 pub use self::read_shortcut::ReadShortcuts;
 pub use self::roll_call::{RollCall, RollCalls};
 pub use self::send::{AppendSender, DueTimers};
-pub use self::shortcut::{Forecast, Offer, Shortcuts, gateway_condition};
+pub use self::shortcut::{Forecast, ReplyOffer, Shortcuts, gateway_condition};
 pub use self::throttle::WriteThrottle;

@@ -40,7 +40,7 @@ const MAX_OWED: usize = 4096;
 
 /// The terms on which a reply may go ahead of its entry's commit.
 #[derive(Clone, Copy)]
-pub struct Offer {
+pub struct ReplyOffer {
     pub condition: Condition,
     /// The reply counts as the leader's copy, so it must not leave before this record is on disk.
     pub once_synced: Option<RecordSeq>,
@@ -220,7 +220,7 @@ impl Shortcuts {
         member: &Member,
         index: LogIndex,
         gateway: NodeId,
-    ) -> Option<Offer> {
+    ) -> Option<ReplyOffer> {
         let state = &member.state;
         if index <= state.commit() || !self.has(index, gateway) {
             return None;
@@ -228,7 +228,7 @@ impl Shortcuts {
         let is_own = state.log().entry(index).is_some_and(|entry| entry.term == state.term());
         assert!(is_own, "an earlier term's entry never commits by a count of copies");
         let condition = gateway_condition(me, member, index)?;
-        Some(Offer { condition, once_synced: state.unsynced_record_of(index) })
+        Some(ReplyOffer { condition, once_synced: state.unsynced_record_of(index) })
     }
 
     /// Whether any entry after this one has a shortcut.

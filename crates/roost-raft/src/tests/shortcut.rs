@@ -5,7 +5,7 @@ use roost_types::cluster::MapChange;
 use roost_types::ids::{LogIndex, NodeId};
 
 use super::rig::{Rig, SHARD, ms};
-use crate::Offer;
+use crate::ReplyOffer;
 
 const GATEWAY: NodeId = NodeId(1);
 
@@ -20,7 +20,7 @@ fn write(rig: &mut Rig) -> (LogIndex, bool) {
     written.expect("it runs")
 }
 
-fn offer(rig: &mut Rig, index: LogIndex) -> Option<Offer> {
+fn offer(rig: &mut Rig, index: LogIndex) -> Option<ReplyOffer> {
     let shards = &mut rig.machine(0).process.as_mut()?.shards;
     shards.leader(SHARD)?.offer(NodeId(0), index, GATEWAY)
 }
@@ -34,7 +34,8 @@ fn a_reply_may_be_provisional_from_the_leaders_sync_until_its_commit() {
     let synced = |rig: &Rig| rig.process(0).expect("it runs").shards.storage().synced();
     assert!(is_taken && synced(&rig) < record);
     rig.run_for(ms(1));
-    let Offer { condition, once_synced } = offer(&mut rig, index).expect("it is not committed");
+    let ReplyOffer { condition, once_synced } =
+        offer(&mut rig, index).expect("it is not committed");
     assert_eq!((condition.entry.index, once_synced), (index, None));
     assert!(synced(&rig) >= record);
     rig.run_for(ms(10));
