@@ -518,6 +518,11 @@ impl ClusterConfig {
         Ok(())
     }
 
+    /// All that the cluster can record of a build. A node of 0.4.0 would pass a change on without its results.
+    pub fn recordable(&self, build: &Description) -> Description {
+        if self.map.wire_8_in_force() { build.clone() } else { build.clone().without_results() }
+    }
+
     /// The record of the compiled-in classes, once a node has changed to the build.
     pub fn shapes_with(&self, build: &Description) -> Result<ShapeRecord, Misfit> {
         let (taken, mut shapes) = (self.classes_taken_from(build), self.shapes.clone());

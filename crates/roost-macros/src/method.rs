@@ -245,6 +245,7 @@ impl Method {
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 signature: #signature,
+                internal_result: None,
                 arguments: ::std::boxed::Box::new(|| #carried),
                 run: ::std::boxed::Box::new(|invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
@@ -313,7 +314,15 @@ impl Method {
             quote!(&[])
         };
         let later = self.as_answer().map(|answer| quote!(.with_codes(#answer::CODES)));
-        quote!(Some(glue::Signature::new::<#value>(vec![#(#parameters),*], #refusals) #later))
+        let trial = quote! {{
+            #[allow(unused_imports)]
+            use glue::{ReadableResult as _, UnreadableResult as _};
+            #[allow(clippy::needless_borrow)]
+            let trial = (&glue::ResultOf::<#value>::default()).trial();
+            trial
+        }};
+        let signature = quote!(glue::Signature::new::<#value>(vec![#(#parameters),*], #refusals));
+        quote!(Some(#signature.with_trial(#trial) #later))
     }
 
     pub fn typed_call(&self, class: &Ident) -> TokenStream {

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::runtime::{Access, Ending, Invocation, MethodKind};
-use crate::shape::Carried;
+use crate::shape::{Carried, OptionTrial, Shape, shape_of_result};
 use crate::state::{Draft, FieldType};
 use crate::{Caller, Failure, awaited, limits, lossless, outcome};
 
@@ -72,8 +72,25 @@ pub struct MethodDefinition {
     pub kind: MethodKind,
     /// `None` for an internal method.
     pub signature: Option<Signature>,
+    /// The JSON schema of an internal method's result. Rust's types need none, and a callback shows theirs.
+    pub internal_result: Option<Value>,
     pub arguments: Box<dyn Fn() -> &'static [Carried] + Send + Sync>,
     pub run: Box<Run>,
+}
+
+impl MethodDefinition {
+    #[inline]
+    pub(crate) fn result_trial(&self) -> Option<&OptionTrial> {
+        self.signature.as_ref()?.result_trial.as_ref()
+    }
+
+    pub(crate) fn result_shape(&self) -> Shape {
+        match (&self.signature, &self.internal_result) {
+            (Some(signature), _) => shape_of_result(&signature.result),
+            (None, Some(schema)) => shape_of_result(|_| schema.clone()),
+            (None, None) => Shape::Unknown,
+        }
+    }
 }
 
 /// Who may call a method. It never depends on state, so a shared watch can check each watcher.
@@ -135,12 +152,18 @@ pub(crate) fn schema_of<T: JsonSchema>() -> SchemaFn {
 pub struct Signature {
     pub(crate) parameters: Vec<Parameter>,
     pub(crate) result: SchemaFn,
+    /// If it is of a Rust type that can be read.
+    pub(crate) result_trial: Option<OptionTrial>,
     pub(crate) refusals: Vec<&'static str>,
 }
 
 impl Signature {
     pub fn new<R: JsonSchema>(parameters: Vec<Parameter>, codes: &'static [&'static str]) -> Self {
-        Self { parameters, result: schema_of::<R>(), refusals: codes.into() }
+        Self { parameters, result: schema_of::<R>(), result_trial: None, refusals: codes.into() }
+    }
+
+    pub fn with_trial(self, result_trial: Option<OptionTrial>) -> Self {
+        Self { result_trial, ..self }
     }
 
     /// Adds the codes of the callback that answers for the method.
@@ -156,7 +179,7 @@ impl Signature {
         result: Value,
         refusals: Vec<&'static str>,
     ) -> Self {
-        Self { parameters, result: Box::new(move |_| result.clone()), refusals }
+        Self { parameters, result: Box::new(move |_| result.clone()), result_trial: None, refusals }
     }
 }
 

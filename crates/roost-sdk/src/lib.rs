@@ -75,6 +75,7 @@ pub mod glue {
         list_words_together, mark_if_always_some, mark_if_any, with_alias, with_alias_of_other,
         with_keys,
     };
+    pub use crate::shape::{ReadableResult, ResultOf, UnreadableResult};
     pub use crate::state::{Draft, Field, FieldType};
 }
 

@@ -86,6 +86,7 @@ pub(crate) fn definition() -> MethodDefinition {
         audience: Audience::Users,
         kind: MethodKind::Presence,
         signature: None,
+        internal_result: None,
         arguments: Box::new(|| &[]),
         run: Box::new(|_, _| unreachable!("it needs its class, so the app runs it")),
     }

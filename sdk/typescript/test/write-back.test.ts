@@ -115,7 +115,9 @@ test("a read that leaves out a member is caught", async () => {
 
 for (const store of ["json", "ownField"] as const) {
   test(`no member is lost from the store "${store}", whose rows show no lack`, async () => {
-    assert.ok((await run(ARGUMENTS.typed, true, STORES[store])).refused > 0);
+    for (const argument of [ARGUMENTS.typed, ARGUMENTS.any]) {
+      assert.ok((await run(argument, true, STORES[store])).refused > 0);
+    }
     await assert.rejects(run(ARGUMENTS.text, true, STORES[store]), /a member is lost/);
   });
 }
@@ -124,16 +126,62 @@ for (const store of ["json", "ownField"] as const) {
 const UNSEEN_STORES = {
   "a cell of its own": (isNewer: boolean) => `
     cents = r.cell(t.int(), 0);
-    ${isNewer ? "scanned = r.cell(t.optional(t.boolean()), undefined);" : ""}
-    put = r.write({ args: { given: argument } }, ({ given }) => {
-      this.cents.set(given.cents);
-      this.scanned?.set(given.scanned);
-    });
-    get = r.read({ returns: ticket }, () => ({ cents: this.cents.get(), scanned: this.scanned?.get() }));`,
+    ${isNewer ? "mark = r.cell(t.optional(t.boolean()), undefined);" : ""}
+    #keep(given) { this.cents.set(given.cents); this.mark?.set(given.scanned); }
+    #find() { return { cents: this.cents.get(), scanned: this.mark?.get() }; }`,
   "a row of any JSON": () => `
     row = r.cell(t.json(), null);
-    put = r.write({ args: { given: argument } }, ({ given }) => this.row.set(given));
-    get = r.read({ returns: ticket }, () => this.row.get());`,
+    #keep(given) { this.row.set(given); }
+    #find() { return this.row.get(); }`,
+};
+
+const putOf = (type: string, given = "given") =>
+  `put = r.write({ args: { given: ${type} } }, ({ given }) => this.#keep(${given}));`;
+
+/** Each has the method `put`, and makes its argument of a ticket. */
+const WAYS_IN = {
+  "a ticket": { put: () => putOf("ticket"), wrap: (it: object) => it },
+  "any JSON": { put: () => putOf("t.json()"), wrap: (it: object) => it },
+  "any JSON inside an object": {
+    put: () => putOf("t.object({ it: t.json() })", "given.it"),
+    wrap: (it: object) => ({ it }),
+  },
+  "the argument of a new method": {
+    put: (isNewer: boolean) => (isNewer ? putOf("ticket") : ""),
+    wrap: (it: object) => it,
+  },
+};
+
+const answering = (returns: string) => `
+  answer = r.callback({ args: {}, outcome: t.json(), returns: ${returns} }, ({ outcome }) => outcome.value);
+  get = r.write({ returns: ${returns} }, (_, turn) => turn.ask(Till, "t", this.answer).find({}));`;
+
+/** Each has the method `get`. Where that asks, a client calls it on an object with no data. */
+const WAYS_OUT = {
+  "a read": { id: "t", get: "get = r.read({ returns: ticket }, () => this.#find());" },
+  "a callback that reads": {
+    id: "t",
+    get: `
+      ping = r.write({ allow: "internal" }, () => {});
+      answer = r.callback({ args: {}, outcome: t.json(), returns: ticket }, () => this.#find());
+      get = r.write({ returns: ticket }, (_, turn) => turn.ask(Till, "other", this.answer).ping({}));`,
+  },
+  "a callback that is passed the ticket": {
+    id: "t",
+    get: `
+      ping = r.write({ allow: "internal" }, () => {});
+      answer = r.callback({ args: { it: t.json() }, outcome: t.json(), returns: ticket }, ({ it }) => it);
+      get = r.write({ returns: ticket }, (_, turn) =>
+        turn.ask(Till, "other", this.answer, { it: this.#find() }).ping({}));`,
+  },
+  "an ask of a method that returns a ticket": {
+    id: "other",
+    get: `find = r.write({ allow: "internal", returns: ticket }, () => this.#find()); ${answering("t.json()")}`,
+  },
+  "an ask of a method that returns any JSON": {
+    id: "other",
+    get: `find = r.write({ allow: "internal" }, () => this.#find()); ${answering("ticket")}`,
+  },
 };
 
 const SCANNED = { cents: 900, scanned: true };
@@ -141,32 +189,58 @@ const SCANNED = { cents: 900, scanned: true };
 type Till = Record<"put" | "get", Method<{ given?: object }, object>>;
 
 /** Returns what is left of a scanned ticket after a read under the older release and a write-back. */
-async function writtenBack(store: (isNewer: boolean) => string, argument: string) {
+async function writtenBack(
+  store: (isNewer: boolean) => string,
+  { put, wrap }: (typeof WAYS_IN)["the argument of a new method"],
+  { id, get }: (typeof WAYS_OUT)["a read"],
+) {
   const releaseOf = (isNewer: boolean) =>
     entry(`
-      const ticket = t.object({ cents: t.int(), ${isNewer ? "scanned: t.optional(t.boolean())" : ""} });
-      const argument = ${argument};
-      class Till { ${store(isNewer)} }
+      const isNewer = ${isNewer};
+      const ticket = t.object({ cents: t.int(), ...(isNewer && { scanned: t.optional(t.boolean()) }) });
+      class Till { ${store(isNewer)} ${put(isNewer)} ${get} }
       export default r.app({ classes: { till: Till } });`);
   await using world: World<App<{ till: new () => Till }>> = await World.create(releaseOf(true));
-  const till = world.object("till", "t");
-  await till.put({ given: SCANNED });
-  assert.deepEqual(await till.get({}), SCANNED);
+  const write = (ticket: object) => world.object("till", "t").put({ given: wrap(ticket) });
+  const read = () => world.object("till", id).get({});
+  await write(SCANNED);
+  assert.deepEqual(await read(), SCANNED);
 
   await world.deploy(releaseOf(false));
-  const copy = await unlessItWaits(till.get({}));
+  // An answer that is held up on its way comes once the newer release is back.
+  const copy = unlessItWaits(read());
   await world.deploy(releaseOf(true));
-  if (copy !== undefined) await till.put({ given: copy });
-  return await till.get({});
+  const got = await copy;
+  if (got !== undefined) await write(got);
+  return await read();
 }
 
 for (const [where, store] of Object.entries(UNSEEN_STORES)) {
-  test(`a member in ${where} outlasts a read under an older release and a write-back`, async () => {
-    assert.deepEqual(await writtenBack(store, "ticket"), SCANNED);
-  });
-
-  test(`known_bug_: so does one in ${where} that is sent as any JSON`, async () => {
-    const left = await writtenBack(store, "t.json()");
-    assert.notDeepEqual(left, SCANNED, "the known bug is fixed: expect them equal");
-  });
+  for (const [sent, wayIn] of Object.entries(WAYS_IN)) {
+    for (const [read, wayOut] of Object.entries(WAYS_OUT)) {
+      test(`a member in ${where}, sent as ${sent}, outlasts a rollback and ${read}`, async () => {
+        assert.deepEqual(await writtenBack(store, wayIn, wayOut), SCANNED);
+      });
+    }
+  }
 }
+
+test("a member in a cell of its own outlasts a rollback though no type names it", async () => {
+  const untyped = { id: "t", get: "get = r.read({}, () => this.#find());" };
+  for (const wayIn of Object.values(WAYS_IN)) {
+    assert.deepEqual(
+      await writtenBack(UNSEEN_STORES["a cell of its own"], wayIn, untyped),
+      SCANNED,
+    );
+  }
+});
+
+// The two releases have the same fields, arguments and results, as after any harmless change of code.
+test("assumed_: some type names a member that the older release's code leaves out", async () => {
+  const get = "get = r.read({}, () => (isNewer ? this.#find() : { cents: this.#find().cents }));";
+  const left = await writtenBack(UNSEEN_STORES["a row of any JSON"], WAYS_IN["any JSON"], {
+    id: "t",
+    get,
+  });
+  assert.deepEqual(left, { cents: SCANNED.cents });
+});

@@ -110,8 +110,9 @@ impl Rollout<'_> {
         let (description, ready) =
             load_everywhere(remote, tenant, &self.bundle, self.purpose).await.context(UNCHANGED)?;
         let (contested, _) = self.suppose(&remote.config, &description).context(UNCHANGED)?;
+        let recorded = with_replaced_results(remote, tenant, &description).await;
         let record = async |remote: &mut Remote| {
-            let change = self.change(&remote.config, &description).context(UNCHANGED)?;
+            let change = self.change(&remote.config, &recorded).context(UNCHANGED)?;
             let unknown = "it may or may not have been deployed: `roost releases` tells";
             changes::record(remote, tenant, change).await.context(unknown)
         };
@@ -146,14 +147,31 @@ impl Rollout<'_> {
                 Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
             )
         };
+        let description = config.recordable(description);
         // With its keys, a release would be another build to a record that 0.3.0 made.
         let keyless = description.without_keys();
         let is_of_0_3 = shapes.has_details_of(&keyless);
-        let described = change(Some(if is_of_0_3 { keyless } else { description.clone() }));
+        let described = change(Some(if is_of_0_3 { keyless } else { description }));
         let proposal = ConfigChange::App { tenant: tenant.into(), change: described.clone() };
         let with_it = config.with_proposal(&proposal)?;
         Ok(if with_it.apps[tenant].shapes == shapes { change(None) } else { described })
     }
+}
+
+/// A release that was deployed before `finish-upgrade` has its results recorded by the one that replaces it.
+async fn with_replaced_results(
+    remote: &Remote,
+    tenant: &str,
+    release: &Description,
+) -> Description {
+    let mut release = release.clone();
+    let Some(app) = remote.config.apps.get(tenant) else { return release };
+    for bundle in app.running() {
+        if let Ok(LoadState::Loaded(replaced)) = super::ask(remote, tenant, "load", bundle).await {
+            app.shapes.bring_results(&mut release, &replaced);
+        }
+    }
+    release
 }
 
 /// Returns what the release stores, and the nodes that have it ready.

@@ -95,7 +95,7 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
         }
         let attempt = async {
             let has_succeeded = if is_current {
-                let application = ConfigChange::RecordDeploy(build.description.clone());
+                let application = ConfigChange::RecordDeploy(config.recordable(&build.description));
                 propose_after(node, &config, application).await
             } else {
                 is_current = ledger::refresh(node).await.is_ok();
@@ -112,12 +112,24 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
 
 /// A build that an earlier release of Roost admitted adds what that did not record of it.
 async fn submit_details(node: Control) {
-    let build = &node.exec.build.description;
-    while let config = node.folder().config()
-        && !(config.shapes.has_details_of(build) && config.shapes.has_restrictions_of(build))
-    {
-        if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
-            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+    let mut configs = node.folder().configs();
+    loop {
+        let config = configs.borrow_and_update().clone();
+        let (shapes, build) = (&config.shapes, config.recordable(&node.exec.build.description));
+        let is_recorded = shapes.has_details_of(&build)
+            && shapes.has_restrictions_of(&build)
+            && shapes.has_results_of(&build);
+        if !is_recorded {
+            if !propose_after(&node, &config, ConfigChange::RecordRunning(build)).await {
+                sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+            }
+            continue;
+        }
+        // Its results can be recorded only after `finish-upgrade`.
+        if config.map.wire_8_in_force()
+            || configs.wait_for(|it| it.map.wire_8_in_force()).await.is_err()
+        {
+            return;
         }
     }
 }

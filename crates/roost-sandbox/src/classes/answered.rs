@@ -13,7 +13,7 @@ use roost_sdk::Failure;
 use roost_sdk::guest::to_json;
 use roost_sdk::runtime::Callback;
 use serde::{Deserialize, Serialize};
-use serde_json::Map;
+use serde_json::{Map, Value};
 use wasmtime::Result;
 
 use crate::description::Method;
@@ -43,10 +43,7 @@ struct Context<'a> {
 
 impl Answered {
     /// Takes them out of a call's arguments.
-    pub fn take_from(
-        given: &mut Map<String, serde_json::Value>,
-        called: &Method,
-    ) -> Result<Self, Failure> {
+    pub fn take_from(given: &mut Map<String, Value>, called: &Method) -> Result<Self, Failure> {
         let waiting = called.outcome.as_ref().and_then(|_| given.remove("roost:answers"));
         let waiting = waiting.map_or(Ok(Vec::new()), serde_json::from_value);
         waiting.map(Self).map_err(|error| Failure::BadArguments(error.to_string()))
@@ -73,7 +70,8 @@ impl Answered {
     }
 
     /// A method's type is the one that it ran with. If the answer does not fit that, a deploy may have
-    /// changed the method and the callback together, so its present type will do too.
+    /// changed the method and the callback together, so its present type will do too. That is also taken if
+    /// it only adds members, and a client could write one of those back.
     ///
     /// It is not taken again as the type that it has, since each pass counts against the turn's time.
     pub fn conform(
@@ -82,6 +80,7 @@ impl Answered {
         program: &Program,
         callback: &Method,
         mut answer: Data,
+        is_writable: impl Fn(&str) -> bool,
     ) -> Result<Data> {
         let (methods, present_atoms) = (&program.description.methods, &program.exports.atoms);
         let mut atoms = Cow::from(present_atoms);
@@ -95,17 +94,45 @@ impl Answered {
             let given = answer.give(js, &atoms)?;
             atoms = names.iter().map(|name| js.atom(name)).collect::<Result<_>>()?;
             let mut taken = returns.take(js, &atoms, given, Bounds::Ignored);
-            if taken.as_ref().is_err_and(|error| error.is::<Mismatch>())
-                && let Some(present) =
-                    methods.iter().find(|it| it.class == callback.class && it.name == *method)
-            {
-                atoms = present_atoms.into();
-                taken_as = &present.returns;
-                taken = program.take_result(js, &present.returns, given);
+            let present =
+                methods.iter().find(|it| it.class == callback.class && it.name == *method);
+            let is_unfit = taken.as_ref().is_err_and(|error| error.is::<Mismatch>());
+            if let Some(present) = present.filter(|it| is_unfit || it.returns != *returns) {
+                let as_now = program.take_result(js, &present.returns, given);
+                let is_better = match (&taken, &as_now) {
+                    (Ok(as_then), Ok(as_now)) => {
+                        let (then, now) = (as_then.read_as()?, as_now.read_as()?);
+                        names_beyond(&then, &now).is_empty()
+                            && names_beyond(&now, &then).into_iter().any(&is_writable)
+                    }
+                    // Any other error has ended the turn.
+                    (Ok(_), Err(error)) => !error.is::<Mismatch>(),
+                    (Err(_), _) => is_unfit,
+                };
+                if is_better {
+                    (atoms, taken_as, taken) = (present_atoms.into(), &present.returns, as_now);
+                }
             }
             answer = Mismatch::explain(taken, || format!("as the answer of `{method}`"))?;
         }
         Ok(answer)
+    }
+}
+
+/// Those of the members that `value` has, at any depth, where `other` has none.
+fn names_beyond<'a>(value: &'a Value, other: &Value) -> Vec<&'a str> {
+    match value {
+        Value::Array(items) => {
+            items.iter().enumerate().flat_map(|(nth, it)| names_beyond(it, &other[nth])).collect()
+        }
+        Value::Object(members) => {
+            let beyond = |(name, it): (&'a String, _)| match other.get(name) {
+                Some(other) => names_beyond(it, other),
+                None => vec![&name[..]],
+            };
+            members.iter().flat_map(beyond).collect()
+        }
+        _ => Vec::new(),
     }
 }
 

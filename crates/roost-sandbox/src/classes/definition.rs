@@ -60,6 +60,7 @@ fn field_type(field: &'static Field) -> FieldType {
 
 fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> MethodDefinition {
     let (method, program) = (&program.description.methods[place], Arc::clone(program));
+    let is_internal = matches!(method.allow, Allow::Internal);
     MethodDefinition {
         name: &method.name,
         doc: &method.doc,
@@ -72,7 +73,8 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
             None if method.transient => MethodKind::Transient,
             None => MethodKind::Plain,
         },
-        signature: (!matches!(method.allow, Allow::Internal)).then(|| signature(method)),
+        signature: (!is_internal).then(|| signature(method)),
+        internal_result: is_internal.then(|| method.returns.written_schema()),
         arguments: Box::new(|| method.carried.get_or_init(|| carried(method))),
         run: Box::new(move |invocation, draft| {
             run::method(&program, class, place, invocation, draft).inspect_err(log_if_fault)

@@ -85,7 +85,8 @@ pub fn method(
             return Ok(Ending::Refused(refusal));
         }
         let taken = program.take_result(js, &method.returns, result);
-        match taken.and_then(|result| answered.conform(js, program, method, result)) {
+        let is_writable = |member: &str| draft.could_be_written_back(member);
+        match taken.and_then(|it| answered.conform(js, program, method, it, is_writable)) {
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }

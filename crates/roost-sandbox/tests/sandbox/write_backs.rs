@@ -118,3 +118,52 @@ async fn a_field_that_the_build_lacks_holds_up_only_the_objects_that_have_data_i
     assert_eq!(scanned.call::<Value>("get", &()).await.unwrap().result, json!({"cents": 9}));
     cluster.stop().await;
 }
+
+/// Only the type of a result tells the two releases apart.
+fn drawers(more: &str) -> String {
+    r#"
+    import { app, callback, cell, read, t, write } from "roost-sdk";
+    const ticket = t.object({ cents: t.int(), ...(MORE && { scanned: t.optional(t.boolean()) }) });
+    class Drawer {
+      row = cell(t.json(), null);
+      put = write({ args: { given: t.json() } }, ({ given }) => this.row.set(given));
+      get = read({ returns: ticket }, () => this.row.get());
+      raw = read({}, () => this.row.get());
+      answer = callback({ args: {}, outcome: t.json(), returns: t.json() }, ({ outcome }) => outcome.value);
+      find = write({ allow: "internal", returns: ticket }, () => this.row.get());
+      fetch = write({}, (_, turn) => turn.ask(Drawer, "d", this.answer).find({}));
+    }
+    export default app({ classes: { drawer: Drawer } });
+    "#
+    .replace("MORE", more)
+}
+
+#[tokio::test]
+async fn a_result_that_lacks_a_member_of_any_json_waits_and_status_says_why() {
+    let (cluster, newer) = (Cluster::start(&[]).await, drawers("true"));
+    cluster.deploy(&drawers("false"), &[]).await.unwrap();
+    cluster.deploy(&newer, &[]).await.unwrap();
+    let [drawer, front] = ["d", "front"].map(|id| cluster.client.object("drawer", id));
+    let ticket = json!({"cents": 9, "scanned": true});
+    drawer.call::<()>("put", &json!({"given": ticket})).await.unwrap();
+    cluster.run(&["rollback"]).await.unwrap();
+
+    let hasty = Target::dev(cluster.path("")).discover().await.unwrap().client();
+    let hasty = hasty.without_retries().build().unwrap();
+    let seen = hasty.object("drawer", "d");
+    is_told_to_wait(async || seen.read::<Value>("get", &()).await.unwrap_err()).await;
+    assert_eq!(drawer.read::<Value>("raw", &()).await.unwrap().result, ticket);
+    let is_named =
+        async || format!("{:?}", cluster.run(&["status"]).await).contains("drawer.get().scanned");
+    until("status names the member", is_named).await;
+
+    let roll_forward = async {
+        let is_kept =
+            async || format!("{:?}", cluster.run(&["failed", "list"]).await).contains("drawer");
+        until("the ask is kept", is_kept).await;
+        cluster.deploy(&newer, &[]).await.unwrap();
+    };
+    let (fetched, ()) = tokio::join!(front.call::<Value>("fetch", &()), roll_forward);
+    assert_eq!(fetched.unwrap().result, ticket);
+    cluster.stop().await;
+}

@@ -21,7 +21,9 @@ use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{
     self, Access, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo, MethodKind,
 };
-use crate::shape::{Author, Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle};
+use crate::shape::{
+    ALWAYS_SOME, Author, Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle,
+};
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure, limits, presence};
 
@@ -163,10 +165,10 @@ impl App {
                 .fields
                 .iter()
                 .for_each(|it| build.add_field(info.name, it.name, &it.views, &it.key_texts));
-            class
-                .methods
-                .iter()
-                .for_each(|it| build.add_method(info.name, it.name, (it.arguments)()));
+            for method in &class.methods {
+                build.add_method(info.name, method.name, (method.arguments)());
+                build.add_result(info.name, method.name, &method.result_shape());
+            }
         }
         self.effect_types.iter().for_each(|(name, effect)| build.add_effect(name, effect));
         build
@@ -426,6 +428,22 @@ fn run_special(
     }
 }
 
+#[cold]
+fn find_unseen(
+    method: &MethodDefinition,
+    invocation: &Invocation<'_>,
+    guard: &Guard,
+) -> Option<String> {
+    // Those may be from a row, on their way to a client.
+    if is_work(invocation.caller) {
+        Carried::find_among((method.arguments)(), invocation.call, |argument, json| {
+            guard.note_untyped(&argument.views, json);
+            None::<()>
+        });
+    }
+    guard.unseen(&*invocation.rows)
+}
+
 fn run_turn(
     (name, class): (&'static str, &ClassDefinition),
     method: &MethodDefinition,
@@ -435,7 +453,7 @@ fn run_turn(
     let caller = invocation.caller;
     let author = if is_work(caller) { Author::Build } else { Author::Client };
     check_call(name, method, invocation, gaps, author)?;
-    let guard = Guard::new(Arc::clone(gaps), name);
+    let guard = Guard::for_method(gaps, name, method.name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     let has_migrated = match invocation.schema {
         Some(stored) if stored < class.schema => {
@@ -455,6 +473,9 @@ fn run_turn(
         MethodKind::Plain => run_method(name, method, invocation, &draft)?,
         _ => run_special((name, class), method, invocation, &draft, gaps)?,
     };
+    if method.result_trial().is_some_and(|it| ending == Ending::Result && it.fails_with(&result)) {
+        return Err(Failure::Panicked(format!("the result {ALWAYS_SOME}")));
+    }
     let mut changes = draft.take_changes();
     changes.only_migrates = has_migrated && !draft.has_stored.get();
     // A message's result may go to a callback, which may store it. That of a writing method is kept
@@ -465,9 +486,11 @@ fn run_turn(
         return Err(waiting_for(path, caller));
     }
     // Other writes go on, since they cannot reach such a member, and show nobody a value without it.
-    if !gaps.sent().is_empty()
-        && (method.read_only || !is_work(caller) && result.contains(&b'{'))
-        && let Some(path) = draft.guard.unseen(&*invocation.rows)
+    let may_answer =
+        || method.read_only || matches!(ending, Ending::Later) || result.contains(&b'{');
+    if draft.guard.may_answer_with_less()
+        && may_answer()
+        && let Some(path) = find_unseen(method, invocation, &draft.guard)
     {
         return Err(waiting_for(&path, caller));
     }

@@ -301,6 +301,7 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             if let Some(problem) = objection.filter(|_| objects.writes(&call)) {
                 return Err(problem);
             }
+            let called = (call.to.class.clone(), call.call.method.clone());
             let (result, gaps) = (objects.call(call).await?, objects.gaps());
             let seen = lacking::search::<R>(&gaps, &result, declared);
             guard.add(seen.kept);
@@ -310,7 +311,11 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
                 guard.bar("a result came from a row with a member that its build lacks");
             }
             // The owner's build is newer, and the handler would answer its client without the member.
-            if let Some(path) = seen.dropped_writable {
+            let in_result = || {
+                let gaps = &gaps.unseen_by(&called.0, &called.1)?.in_result;
+                lacking::search::<R>(gaps, &result, declared).dropped_writable
+            };
+            if let Some(path) = seen.dropped_writable.or_else(in_result) {
                 return Err(Problem::old_build(Gaps::failure_at(path)));
             }
             serde_json::from_slice(&result).map_err(|error| match gaps.is_behind() {

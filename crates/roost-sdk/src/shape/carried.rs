@@ -73,13 +73,24 @@ impl Carried {
         {
             return None;
         }
-        text::members(str::from_utf8(json).ok()?)?.into_iter().find_map(|(name, mut value)| {
-            let argument = arguments().iter().find(|it| it.name == name)?;
+        Self::find_among(arguments(), call, |argument, value| {
+            argument.find(|| method_path(class, &call.method), value, gaps, author)
+        })
+    }
+
+    /// Shows `find` each of the arguments that the call has.
+    pub(crate) fn find_among<T>(
+        arguments: &[Self],
+        call: &Call,
+        find: impl Fn(&Self, &[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let given = text::members(str::from_utf8(call.args.trim_ascii()).ok()?)?;
+        given.into_iter().find_map(|(name, mut value)| {
+            let argument = arguments.iter().find(|it| it.name == name)?;
             if argument.is_outcome {
                 value = text::members(value)?.into_iter().find(|(name, _)| name == "Ok")?.1;
             }
-            let work = || method_path(class, &call.method);
-            argument.find(work, value.as_bytes(), gaps, author)
+            find(argument, value.as_bytes())
         })
     }
 

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::facts::{Facts, Lack, Rule};
 use super::restrictions::Restrictions;
+use super::results::Results;
 use super::returns::read_note;
-use super::{Carried, KeyText, Manifest, Misfit, Views, digest, is_inside};
+use super::{Carried, KeyText, Manifest, Misfit, Shape, Views, digest, is_inside};
 
 /// All that a cluster is told of a build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,13 +27,16 @@ struct Details {
     rows: BTreeMap<String, (u32, Facts)>,
     /// By the path of the method or the effect.
     work: BTreeMap<String, Facts>,
-    /// The paths of the arguments that may be any JSON, and so have no facts. From wire
+    /// The paths of the arguments that may be or hold any JSON, which has no facts. From wire
     /// version 7 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     untyped_arguments: BTreeSet<String>,
     /// Those of rows. From wire version 7 on.
     #[serde(default, skip_serializing_if = "Restrictions::is_empty")]
     restrictions: Restrictions,
+    /// From wire version 8 on.
+    #[serde(default, skip_serializing_if = "Results::is_empty")]
+    results: Results,
 }
 
 pub fn method_path(class: &str, method: &str) -> String {
@@ -56,6 +60,11 @@ impl Description {
         let path = format!("{class}.{field}");
         facts.add(&path, views, *schema > 1, &mut self.details.restrictions);
         facts.add_key(&path, key);
+        self.details.results.fields.insert(path);
+    }
+
+    pub(crate) fn add_result(&mut self, class: &str, method: &str, result: &Shape) {
+        self.details.results.add(&method_path(class, method), result);
     }
 
     pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
@@ -68,9 +77,12 @@ impl Description {
                 &mut Restrictions::default(),
             );
         }
-        let untyped = arguments.iter().map(|it| format!("{path}.{}", it.name));
-        let untyped = untyped.filter(|it| !facts.describes(it));
-        self.details.untyped_arguments.extend(untyped);
+        for it in arguments {
+            let path = format!("{path}.{}", it.name);
+            if !facts.describes(&path) || it.views.shape().has(&|it| *it == Shape::Any) {
+                self.details.untyped_arguments.insert(path);
+            }
+        }
         self.details.work.insert(path, facts);
     }
 
@@ -82,7 +94,27 @@ impl Description {
 
     /// The same for builds that have the same manifest and facts.
     pub fn digest(&self) -> String {
-        digest(&self.without_untyped_arguments().without_restrictions())
+        digest(&self.without_untyped_arguments().without_restrictions().without_results())
+    }
+
+    /// As 0.4.0 recorded it.
+    pub fn without_results(mut self) -> Self {
+        self.details.results = Results::default();
+        self
+    }
+
+    /// Tells apart builds that have one [`Self::digest`].
+    pub fn digest_of_results(&self) -> String {
+        digest(&self.details.results)
+    }
+
+    /// To be recorded with those of a build that it replaces, which may be from before wire version 8.
+    pub(super) fn add_results(&mut self, results: &Results) {
+        self.details.results.extend(results);
+    }
+
+    pub(super) fn results(&self) -> &Results {
+        &self.details.results
     }
 
     /// As 0.3.0 recorded it.
@@ -262,6 +294,7 @@ impl Details {
         for (path, facts) in &other.work {
             self.work.entry(path.clone()).or_default().extend(facts);
         }
+        self.results.extend(&other.results);
         self.untyped_arguments.extend(other.untyped_arguments.iter().cloned());
     }
 }
@@ -373,6 +406,7 @@ impl DetailRecord {
         self.all.rows.retain(|name, _| name == class);
         self.all.work.retain(|path, _| is_inside(path, class));
         self.all.untyped_arguments.retain(|path| is_inside(path, class));
+        self.all.results.retain(|path| is_inside(path, class));
     }
 
     /// Returns what is wrong with this cluster's builds following those of the export.
@@ -396,6 +430,7 @@ impl DetailRecord {
         if self.all.work.remove(path).is_some() {
             self.newest.remove(path);
             self.all.untyped_arguments.retain(|it| !is_inside(it, path));
+            self.all.results.retain(|it| !is_inside(it, path));
             return true;
         }
         let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());
@@ -462,6 +497,16 @@ impl DetailRecord {
 
     pub fn argument_paths(&self) -> BTreeSet<String> {
         self.all.argument_paths()
+    }
+
+    /// Whether the argument may be or hold any JSON. 0.4.0 recorded only the first, so the build is asked too.
+    pub fn is_untyped(&self, argument: &str, facts: &Facts, build: &Description) -> bool {
+        let listed = [&self.all, &build.details].map(|it| it.untyped_arguments.contains(argument));
+        listed.contains(&true) || !facts.describes(argument)
+    }
+
+    pub(super) fn results(&self) -> &Results {
+        &self.all.results
     }
 
     pub fn member_paths(&self) -> BTreeSet<String> {

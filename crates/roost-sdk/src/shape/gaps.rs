@@ -5,7 +5,7 @@
 //! member waits for a build that has it. The search errs only towards waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
@@ -15,7 +15,7 @@ use super::facts::Lack;
 use super::place::{Place, without};
 use super::returns::Returns;
 use super::write_back::ClientArguments;
-use super::{OTHER_MEMBERS, Shape, Stray, Views, is_inside, text};
+use super::{OTHER_MEMBERS, Shape, Stray, Unseen, Views, is_inside, text};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -53,8 +53,8 @@ pub struct Gaps {
     retired_stored: BTreeMap<String, Names>,
     /// Those that clients can send to another build, arguments included.
     pub(super) sent: Names,
-    /// By class, the fields that this build lacks, and in which another may keep one of those.
-    pub(super) unseen_fields: BTreeMap<String, Vec<String>>,
+    /// By class and method.
+    pub(super) unseen: BTreeMap<String, BTreeMap<String, Arc<Unseen>>>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
     anywhere: Names,
     /// The arguments that this build's methods lack, which an edge handler may take from a body.
@@ -63,7 +63,7 @@ pub struct Gaps {
     carried: BTreeMap<String, Names>,
     /// By the path of each method whose arguments are not the newest build's.
     newer_arguments: BTreeMap<String, NewerArguments>,
-    /// The paths of members that rows have held, and that no record shows.
+    /// The paths of members and fields for which turns have waited, though the record need not show them.
     unrecorded: Mutex<BTreeSet<String>>,
 }
 
@@ -85,11 +85,13 @@ impl Gaps {
 
     /// What other builds can run and this one cannot, such as `class hall` or `schema 2 of cart`.
     pub fn missing(&self) -> Vec<String> {
-        let unrecorded = Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));
+        let mut unrecorded =
+            Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));
+        unrecorded.retain(|it| !self.missing.contains(it));
         [&self.missing[..], &unrecorded].concat()
     }
 
-    /// Those, and the path of each other method, argument and effect for which any build may have left work.
+    /// Those, and the path of all else for which work or an answer may wait.
     pub fn missing_with_work(&self) -> Vec<String> {
         self.missing().into_iter().chain(self.missing_work.iter().cloned()).collect()
     }
@@ -148,8 +150,19 @@ impl Gaps {
         self.stored.get(class)
     }
 
-    pub(crate) fn sent(&self) -> &Names {
-        &self.sent
+    #[inline]
+    pub(crate) fn unseen_by(&self, class: &str, method: &str) -> Option<&Arc<Unseen>> {
+        self.unseen.get(class)?.get(method)
+    }
+
+    /// Those of a build that lacks only these members of a result, all of which a client can send.
+    pub(super) fn of_result(lacks: &[Lack]) -> Self {
+        Self { arguments: Names::of(lacks), sent: Names::of(lacks), ..Self::default() }
+    }
+
+    /// Those of any method's arguments, or of a callback's outcome.
+    pub(super) fn carried_lacks(&self) -> impl Iterator<Item = &Lack> {
+        self.carried.values().flat_map(Names::lacks)
     }
 
     pub(crate) fn writable_in(&self, class: &str) -> Option<&Names> {
@@ -304,6 +317,16 @@ pub(crate) struct Names {
 }
 
 impl Names {
+    pub(super) fn of<'a>(lacks: impl IntoIterator<Item = &'a Lack>) -> Self {
+        let mut names = Self::default();
+        lacks.into_iter().for_each(|it| names.add(it));
+        names
+    }
+
+    pub(super) fn lacks(&self) -> impl Iterator<Item = &Lack> {
+        self.by_name.values()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_name.is_empty()
     }

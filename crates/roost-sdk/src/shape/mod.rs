@@ -11,6 +11,7 @@
 mod arguments;
 mod carried;
 mod compare;
+mod complaints;
 mod declared;
 pub(crate) mod describe;
 mod details;
@@ -27,6 +28,7 @@ mod misread;
 mod place;
 mod record;
 mod restrictions;
+mod results;
 mod returns;
 mod schema;
 mod span_notes;
@@ -47,13 +49,19 @@ pub(crate) use self::carried::{Author, Obstacle};
 pub use self::declared::Declared;
 pub use self::details::Description;
 pub(crate) use self::details::{effect_path, method_path};
+pub(crate) use self::flattened::ALWAYS_SOME;
+#[doc(hidden)]
+pub use self::flattened::{OptionTrial, ReadableResult, ResultOf, UnreadableResult};
 pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
 pub use self::keys::KeyText;
 pub(crate) use self::place::{Place, without_denied};
 pub use self::record::{Misfit, ShapeRecord};
-pub(crate) use self::schema::{reads_none_as_some, schema_of_exact_json, shape_of};
+pub(crate) use self::schema::{
+    reads_none_as_some, schema_of_exact_json, shape_of, shape_of_result,
+};
 pub(crate) use self::strays::Stray;
+pub(crate) use self::unseen::Unseen;
 pub use self::views::{Views, writes_back};
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could

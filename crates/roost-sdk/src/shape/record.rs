@@ -139,6 +139,21 @@ impl ShapeRecord {
         self.details.as_ref().is_some_and(|details| details.has_restrictions_of(build))
     }
 
+    /// Whether the names in the build's results have been taken in.
+    pub fn has_results_of(&self, build: &Description) -> bool {
+        self.details.as_ref().is_some_and(|details| details.results().includes(build.results()))
+    }
+
+    /// Has `build` bring the results of a build that it replaces, if those were never taken in.
+    pub fn bring_results(&self, build: &mut Description, replaced: &Description) {
+        let mut results = replaced.results().clone();
+        let known = self.details.as_ref().map(DetailRecord::results);
+        results.retain(|it| {
+            !self.retired.contains(it) && known.is_none_or(|known| !known.members.contains_key(it))
+        });
+        build.add_results(&results);
+    }
+
     /// Fails if the build would lose what its migration cannot reach, stops writing a member, or takes
     /// other values of a JSON type. This is no part of [`Self::deploy`], which must still take in what
     /// earlier releases of Roost have admitted.
@@ -182,6 +197,7 @@ impl ShapeRecord {
     fn put_back_in_use(&mut self, build: &Description, is_new: bool) {
         let mut paths = build.member_paths();
         paths.extend(build.hidden_paths().map(|path| format!("{path}.{OTHER_MEMBERS}")));
+        paths.extend(build.results().members.keys().cloned());
         for (name, class) in &build.manifest.classes {
             paths.insert(name.clone());
             paths.extend(places(name, &class.fields));
@@ -361,7 +377,7 @@ impl ShapeRecord {
         gaps.missing.extend(members.into_iter().map(|path| format!("member {path}")));
         let routes = self.routes.difference(&build.manifest.routes);
         gaps.missing.extend(routes.map(|it| format!("route {it}")));
-        self.add_unseen_stores(build, &mut gaps);
+        self.add_unseen(build, &mut gaps);
         gaps
     }
 

@@ -54,6 +54,11 @@ pub fn reads_none_as_some(generate: impl FnOnce(&mut SchemaGenerator) -> Value) 
     TypeSchema::generated(SchemaSettings::default(), Grain::Detail, generate).reads_none_as_some()
 }
 
+pub fn shape_of_result(generate: impl FnOnce(&mut SchemaGenerator) -> Value) -> Shape {
+    let settings = SchemaSettings::default().for_serialize();
+    TypeSchema::generated(settings, Grain::Detail, generate).shape(Grain::Detail)
+}
+
 impl TypeSchema {
     pub fn read_by<T: JsonSchema>(grain: Grain) -> Self {
         Self::of::<T>(SchemaSettings::default(), grain)

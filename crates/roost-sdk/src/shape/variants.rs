@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{Shape, Views, member_named, text};
+use super::{ALWAYS_SOME, Shape, Views, member_named, text};
 use crate::decimal::Decimal;
 use crate::ordered::comparable;
 
@@ -19,6 +19,9 @@ impl Views {
         (value, json): (&(impl Serialize + ?Sized), &[u8]),
         read_back: &(impl Serialize + ?Sized),
     ) -> Result<(), String> {
+        if self.option_trial.as_ref().is_some_and(|it| it.fails_with(json)) {
+            return Err(format!("`{name}` {ALWAYS_SOME}"));
+        }
         if let Some(path) = self.ignored_as_written(json) {
             return Err(format!("`{name}{path}` would be lost"));
         }

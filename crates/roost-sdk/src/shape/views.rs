@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::describe::Described;
-use super::flattened::has_option_that_is_always_some;
+use super::flattened::OptionTrial;
 use super::ignored::{Rewrite, Risk};
 use super::schema::TypeSchema;
 use super::strays::{Stray, strays};
@@ -27,6 +27,8 @@ pub struct Views {
     keeps: Box<Keeps>,
     /// Only a Rust type has one, since only serde ignores members that its type has.
     pub(super) rewrite: Option<Rewrite>,
+    /// Likewise.
+    pub(super) option_trial: Option<OptionTrial>,
     pub(super) risk: Risk,
     /// An untagged enum has a strict variant, which an unknown member turns into another variant.
     pub(crate) is_misled_by_members: bool,
@@ -59,7 +61,8 @@ impl Views {
             may_round || views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
         let places = views.read.places("").into_iter();
         let open_enums = places.filter(|it| it.0.may_hide_a_map()).map(|it| it.1).collect();
-        Self { rewrite: Some(rewrite), may_misread, may_round, open_enums, ..views }
+        let option_trial = Some(OptionTrial::new::<T>(&views.read, &views.written));
+        Self { rewrite: Some(rewrite), option_trial, may_misread, may_round, open_enums, ..views }
     }
 
     /// Makes each type's views only once.
@@ -87,6 +90,7 @@ impl Views {
         let may_confuse_variants = read.has(&Shape::is_untagged);
         Self {
             rewrite: None,
+            option_trial: None,
             may_misread: false,
             may_round: false,
             open_enums: Vec::new(),
@@ -108,10 +112,8 @@ impl Views {
 
     /// Whether it has a flattened option that is never read as `None`.
     pub(crate) fn reads_none_as_some(&self) -> bool {
-        self.rewrite.is_some_and(|rewrite| {
-            self.read_schema.reads_none_as_some()
-                || has_option_that_is_always_some(&self.read, rewrite)
-        })
+        let trial = self.option_trial.as_ref();
+        trial.is_some_and(|it| self.read_schema.reads_none_as_some() || it.has_failed())
     }
 
     pub(crate) fn has_open_enums(&self) -> bool {

@@ -29,19 +29,27 @@ impl ClientArguments {
         self.methods.contains(path)
     }
 
-    fn add_method(&mut self, class: &str, arguments: &[&String], facts: &Facts) {
+    fn add_method(&mut self, arguments: &[&String], facts: &Facts) {
         let names = arguments.iter().filter_map(|path| Some(path.rsplit_once("().")?.1));
         self.names.extend(names.chain(facts.names()).map(String::from));
         // The facts of a map beside a variant say only that it hides members.
-        let hides_members = facts.hidden().next().is_some();
-        self.names.extend(hides_members.then(|| OTHER_MEMBERS.into()));
-        if hides_members || arguments.iter().any(|path| !facts.describes(path)) {
-            self.open_classes.insert(class.into());
-        }
+        self.names.extend(facts.hidden().next().map(|_| OTHER_MEMBERS.into()));
     }
 }
 
 impl ShapeRecord {
+    /// Whether one of a method's arguments may hold members of any name.
+    pub(super) fn takes_any(
+        &self,
+        arguments: &[&String],
+        facts: &Facts,
+        build: &Description,
+    ) -> bool {
+        let is_untyped =
+            |path: &&String| self.details.iter().any(|it| it.is_untyped(path, facts, build));
+        facts.hidden().next().is_some() || arguments.iter().any(is_untyped)
+    }
+
     /// The record lists only the newest build's public methods. So a method counts as internal only if
     /// both that build and this one leave it out.
     pub(super) fn client_arguments(&self, build: &Description) -> ClientArguments {
@@ -65,7 +73,8 @@ impl ShapeRecord {
             };
             if public.contains(method) || !ours.contains(method) {
                 let own = Vec::from_iter(arguments.iter().filter(|it| is_inside(it, method)));
-                found.add_method(class, &own, facts);
+                found.add_method(&own, facts);
+                found.open_classes.extend(self.takes_any(&own, facts, build).then(|| class.into()));
                 found.methods.insert(method.clone());
             }
         }

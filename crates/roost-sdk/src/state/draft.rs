@@ -35,6 +35,11 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Whether a client could send a member of that name to the object's class.
+    pub fn could_be_written_back(&self, member: &str) -> bool {
+        self.guard.is_writable(member)
+    }
+
     pub(crate) fn new(stored: Arc<dyn Rows>, guard: Guard) -> Self {
         let (changes, read_bytes, written_bytes, broadcast_bytes, is_postponed) =
             Default::default();

@@ -8,7 +8,7 @@ use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
 use crate::runtime::Rows;
-use crate::shape::{Gaps, Names, Stray, Views};
+use crate::shape::{Gaps, Names, Stray, Unseen, Views};
 
 #[derive(Default)]
 pub struct Guard {
@@ -16,7 +16,8 @@ pub struct Guard {
     class: &'static str,
     /// The path of the first such member.
     met: OnceCell<String>,
-    /// The path of a client's member that a row had where it takes any. The row keeps it, but a result may not.
+    unseen: Option<Arc<Unseen>>,
+    /// The path of a client's member that a value had where it takes any. A result may lack it.
     met_untyped: OnceCell<String>,
     is_migrating: Cell<bool>,
 }
@@ -30,8 +31,16 @@ impl Guard {
             gaps,
             class,
             met: OnceCell::new(),
+            unseen: None,
             met_untyped: OnceCell::new(),
             is_migrating: Cell::new(false),
+        }
+    }
+
+    pub(crate) fn for_method(gaps: &Arc<Gaps>, class: &'static str, method: &str) -> Self {
+        Self {
+            unseen: gaps.unseen_by(class, method).cloned(),
+            ..Self::new(Arc::clone(gaps), class)
         }
     }
 
@@ -39,19 +48,34 @@ impl Guard {
         &self.gaps
     }
 
+    pub(super) fn is_writable(&self, member: &str) -> bool {
+        self.gaps.is_writable(self.class, member)
+    }
+
     pub fn met(&self) -> Option<&str> {
         self.met.get().map(String::as_str)
     }
 
-    /// The path of a member or a field that a result may lack, though no row's type does.
-    pub(crate) fn unseen(&self, rows: &dyn Rows) -> Option<String> {
-        self.met_untyped.get().cloned().or_else(|| self.gaps.unseen_field_in(self.class, rows))
+    /// Whether [`Self::unseen`] can find anything.
+    pub(crate) fn may_answer_with_less(&self) -> bool {
+        self.unseen.is_some()
     }
 
-    /// For a row that the turn reads.
+    /// The path of a member or a field that an answer may lack, though no row's type does. From now on
+    /// the node's status names it.
+    pub(crate) fn unseen(&self, rows: &dyn Rows) -> Option<String> {
+        let in_field = || self.unseen.as_ref()?.find_field(self.class, rows);
+        self.met_untyped
+            .get()
+            .cloned()
+            .or_else(in_field)
+            .inspect(|it| self.gaps.note_unrecorded(it))
+    }
+
+    /// For a row that the turn reads, or an argument that another turn has passed to it.
     #[inline]
-    pub(super) fn note_untyped(&self, views: &Views, json: &[u8]) {
-        if let Some(path) = self.gaps.sent().find_untyped(json, views.shape()) {
+    pub(crate) fn note_untyped(&self, views: &Views, json: &[u8]) {
+        if let Some(path) = self.unseen.as_ref().and_then(|it| it.find_in(json, views.shape())) {
             self.met_untyped.get_or_init(|| path.into());
         }
     }

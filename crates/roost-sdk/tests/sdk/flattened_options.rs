@@ -116,17 +116,126 @@ fn nor_is_a_map() {
     assert!(!is_refused!((Lists, Unmarked<Lists>, Unmarked<Value>, BTreeMap<u8, Value>)));
 }
 
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Entry<T, U = String> {
+    First(T),
+    Second(U),
+}
+
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_it_is_found_in_an_untagged_enum_of_types_that_derive_their_own_schemas() {
+fn it_is_found_in_an_untagged_enum_of_types_that_derive_their_own_schemas() {
+    assert!(is_refused!(Entry<Unmarked<Option<Extras>>>));
+    assert!(is_refused!(Entry<Address, Unmarked<Option<Terse>>>));
+    assert!(is_refused!(Entry<Unmarked<Option<Terse>>, Value>));
+    assert!(!is_refused!(Entry<Unmarked<Terse>, Value>));
+    assert!(!is_refused!(Entry<Unmarked<Option<Address>>, Terse>));
+}
+
+#[test]
+fn a_later_variant_is_not_taken_for_one() {
     #[derive(Serialize, Deserialize, JsonSchema)]
-    #[serde(untagged)]
-    enum Entry {
-        Seat(Unmarked<Option<Extras>>),
-        Code(String),
+    struct Seat {
+        seat: u8,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        gate: Option<u8>,
     }
 
-    assert!(is_refused!(Entry), "KNOWN BUG: it is admitted, and its `None` reads as `Some`");
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    struct FarSeat {
+        seat: u64,
+    }
+
+    assert!(!is_refused!(Entry<Seat, FarSeat>));
+}
+
+#[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Tags {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    tags: Vec<String>,
+}
+
+#[test]
+fn it_is_found_if_every_member_has_a_default_that_is_left_out() {
+    #[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
+    struct Needed {
+        tags: Vec<String>,
+    }
+
+    assert_judged!(Unmarked: Option<Tags>, Option<Needed>);
+    assert!(!is_refused!(Unmarked<Tags>));
+}
+
+/// No sample is a value of this type.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Visit<T> {
+    from: std::net::Ipv4Addr,
+    #[serde(flatten)]
+    inner: Option<T>,
+}
+
+impl<T> Visit<T> {
+    fn bare() -> Self {
+        Self { from: std::net::Ipv4Addr::LOCALHOST, inner: None }
+    }
+}
+
+#[test]
+fn a_write_or_a_result_is_refused_if_no_sample_could_show_it() {
+    #[derive(State)]
+    struct Log {
+        tagged: Table<u8, Visit<Tags>>,
+        addressed: Table<u8, Visit<Address>>,
+    }
+
+    #[class]
+    impl Log {
+        pub fn tag(&mut self) {
+            self.tagged.insert(&1, &Visit::bare());
+        }
+
+        pub fn address(&mut self) {
+            self.addressed.insert(&1, &Visit::bare());
+        }
+
+        pub fn show(&self) -> Vec<Visit<Terse>> {
+            vec![Visit::bare()]
+        }
+    }
+
+    let world = World::new(App::new().with_class::<Log>());
+    for method in ["tag", "tag", "show", "show"] {
+        let failure = world.call_json("log", "a", method, "{}").unwrap_err();
+        assert!(failure.to_string().contains("has a flattened `Option`"), "{failure}");
+    }
+    assert_eq!(world.call_json("log", "a", "address", "{}"), Ok("null".into()));
+}
+
+#[test]
+fn it_is_found_in_a_result_that_derives_its_own_schema() {
+    #[derive(State)]
+    struct Gate {}
+
+    #[class]
+    impl Gate {
+        pub fn find(&self) -> Option<Unmarked<Option<Extras>>> {
+            None
+        }
+    }
+
+    assert_refused([App::new(), App::new().with_class::<Gate>()], "`gate.find()");
+}
+
+// It reads and writes every text just as it would with no `Option` around it.
+#[test]
+fn assumed_a_flattened_option_has_a_member_of_its_own() {
+    #[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
+    struct Nothing {}
+
+    let written = Unmarked::<Option<Nothing>> { seat: 1, inner: None };
+    let read: Unmarked<Option<Nothing>> = serde_json::from_value(json!(written)).unwrap();
+    assert!(read != written && !is_refused!(Unmarked<Option<Nothing>>));
+    assert!(is_refused!(Around<Option<Nothing>>), "`#[data]` sees it");
 }
 
 type Ticket = Around<Option<Extras>>;

@@ -30,6 +30,7 @@ const LAST_MANIFEST_FILE: &str = "last-build";
 const LAST_DESCRIPTION_FILE: &str = "last-build-details";
 /// The same of its restrictions, which 0.3.0 did not note.
 const LAST_RESTRICTIONS_FILE: &str = "last-build-restrictions";
+const LAST_RESULTS_FILE: &str = "last-build-results";
 
 /// The crates that define the app's classes, and a hash of this executable, which tells two builds
 /// of one version apart: `shop 1.4.0 (5d1c09aa)`.
@@ -85,7 +86,7 @@ impl Build {
         };
         let start = match notes_of(&description).map(is_same) {
             [None, ..] => Start::First,
-            [Some(true), Some(true) | None, Some(true) | None] => Start::SameBuild,
+            [Some(true), details @ ..] if !details.contains(&Some(false)) => Start::SameBuild,
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
@@ -115,7 +116,7 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        let with_it = config.shapes_with(&self.description);
+        let with_it = config.shapes_with(&config.recordable(&self.description));
         let is_recorded =
             with_it.as_ref() == Ok(record) && (is_current || self.start != Start::OtherBuild);
         let fits = with_it.and_then(|_| record.check_proposed(&self.description));
@@ -162,10 +163,11 @@ impl Build {
 }
 
 /// Each file, and what it holds once the node has served with the build.
-fn notes_of(build: &Description) -> [(&'static str, String); 3] {
+fn notes_of(build: &Description) -> [(&'static str, String); 4] {
     [
         (LAST_MANIFEST_FILE, build.manifest.digest()),
         (LAST_DESCRIPTION_FILE, build.digest()),
         (LAST_RESTRICTIONS_FILE, build.digest_of_restrictions()),
+        (LAST_RESULTS_FILE, build.digest_of_results()),
     ]
 }
