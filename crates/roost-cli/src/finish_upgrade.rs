@@ -1,5 +1,8 @@
 //! `roost finish-upgrade`: puts in force the newest wire version that every node speaks.
 
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use roost_client::Target;
 use roost_config::{ClusterConfig, ConfigChange, TokenKey};
@@ -10,6 +13,9 @@ use crate::output;
 use crate::remote::Remote;
 use crate::security::keys;
 use crate::status::Survey;
+
+/// A large shard takes longer, and goes on while the command is run again.
+const SEARCH_WAITED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,6 +62,9 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         remote.names(behind.iter().map(|(node, _)| node))
     );
     require_all_speak(&remote, in_force).await?;
+    if remote.config.map.wire_8_in_force() {
+        wait_for_old_asks(&remote).await?;
+    }
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
 }
 
@@ -89,6 +98,29 @@ fn keys_to_review(config: &ClusterConfig, kept: &[String], doubts: &Doubts) -> R
         doubts.raise(Doubt::KeysForUsersOnly, reason);
     }
     Ok(ids)
+}
+
+/// No deadline waits for an ask that release 0.4.0 sent until its receiver's shard has found it.
+async fn wait_for_old_asks(remote: &Remote) -> Result<()> {
+    let (began, mut all, mut searched) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
+    loop {
+        let reports = remote.reports_of(remote.config.nodes()).await;
+        for report in reports.into_iter().filter_map(|(_, report)| report.ok()) {
+            let founded = report.status.shards.iter().filter(|it| it.last.0 > 0);
+            all.extend(founded.map(|it| it.shard));
+            searched.extend(report.shards_with_no_old_asks);
+        }
+        let left = all.difference(&searched).count();
+        if left == 0 && !all.is_empty() {
+            return Ok(());
+        }
+        anyhow::ensure!(
+            began.elapsed() < SEARCH_WAITED_FOR,
+            "wire version 8 is in force, but {left} shards are stopped or have yet to find the asks that \
+             release 0.4.0 sent, so a deadline may not wait for one. See `roost status`, and run this again"
+        );
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
 
 /// A node may have been rolled back since it first answered.

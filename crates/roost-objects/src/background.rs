@@ -10,6 +10,7 @@ use super::leader::Owner;
 use super::migration::NewbornStep;
 use super::object::object_of_alarm;
 use super::rows::ALARMS;
+use super::tasks::OldAskSearch;
 
 /// So many take about a slice of background work.
 const NEWBORNS_AT_ONCE: usize = 64;
@@ -25,6 +26,11 @@ impl Owner<'_> {
                 owner.tasks().sweep_old_timers(object);
                 owner.save(object, Patch::default())
             });
+        }
+        if !self.state.old_asks.is_done() {
+            let mut search = std::mem::replace(&mut self.state.old_asks, OldAskSearch::Done);
+            search.step(&mut self.tasks());
+            self.state.old_asks = search;
         }
         self.migrations().review_lingering();
         self.send_newborns();

@@ -163,6 +163,9 @@ impl Owner<'_> {
             owner.tasks().sweep_old_timers(object);
             list_resident(&mut owner.txn, &owner.node.bulletins, object, !is_newborn);
             owner.save(object, patch);
+            if object.header.awaited > 0 {
+                owner.tasks().tell_askers_of(&object.key);
+            }
         });
     }
 

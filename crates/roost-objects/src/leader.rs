@@ -28,7 +28,7 @@ use super::object::{
     save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
-use super::tasks::{FailedCounts, OldTimerSearch, TaskState, Tasks};
+use super::tasks::{FailedCounts, OldAskSearch, OldTimerSearch, TaskState, Tasks};
 use super::time_checks::TimeChecks;
 use super::txn::{OwnerOutputs, RowWriter, Txn};
 
@@ -54,6 +54,7 @@ pub(super) struct LeaderState {
     pub removals: RemovalAllowance,
     pub alarms: Alarms,
     pub lifespans: LifespanSweep,
+    pub old_asks: OldAskSearch,
     pub old_timers: OldTimerSearch,
     pub channels: Channels,
     pub stray_slots: StraySlots,
@@ -111,6 +112,7 @@ impl LeaderState {
             removals: RemovalAllowance::default(),
             alarms: Alarms::load(log),
             lifespans: LifespanSweep::load(log),
+            old_asks: OldAskSearch::load(log),
             old_timers: OldTimerSearch::load(log),
             channels: Channels::load(log),
             stray_slots: StraySlots::default(),
@@ -159,6 +161,7 @@ impl LeaderState {
             self.alarms.survey.wake_at(),
             self.lifespans.wake_at(),
             self.tasks.wake_at(),
+            self.old_asks.wake_at(cx),
             self.old_timers.wake_at(cx),
         ];
         let background = [

@@ -369,6 +369,11 @@ impl Owners {
         self.states().map(|(_, state)| state.tasks.failed_work()).sum()
     }
 
+    /// Those that have told askers of every ask that release 0.4.0 left there.
+    pub fn shards_with_no_old_asks(&self) -> Vec<ShardId> {
+        self.states().filter(|(_, state)| state.old_asks.is_done()).map(|it| it.0).collect()
+    }
+
     /// How many objects are in memory.
     pub fn live_objects(&self) -> usize {
         self.states().map(|(_, state)| state.objects().len()).sum()

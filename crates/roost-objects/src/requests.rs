@@ -117,8 +117,13 @@ impl Owner<'_> {
             self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             return None;
         }
-        if object.closing.is_some() && !Bug::OpenWhileClosing.is_planted() {
-            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+        if let Some(closing) = &object.closing
+            && !Bug::OpenWhileClosing.is_planted()
+        {
+            self.decline(
+                serving.delivery.reply_to,
+                Verdict::Declined(closing.problem(self.txn.cx)),
+            );
             return None;
         }
         // The gateway's build took it for a read, so it has no record under its key, and may be repeated.

@@ -5,14 +5,12 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use roost_api::runtime::{Message, StoredJson};
-use roost_storage::{ShardView, Space, SpaceView};
+use roost_storage::{ShardView, Space};
 use roost_types::ids::ObjectKey;
 
 use crate::messages::MailItem;
-use crate::rows::{DATA_PREFIX, EFFECT, Presence, RowsExt, TASK, UNSENT, decode};
+use crate::rows::{DATA_PREFIX, EFFECT, Presence, TASK, UNSENT, all_under, decode};
 use crate::tasks::{EffectRecord, Task};
-
-const ROWS_AT_ONCE: usize = 256;
 
 /// It reads the whole shard, so it is for a node that is not serving. It leaves out work that has
 /// already failed, and messages that are on their way between shards.
@@ -48,12 +46,4 @@ pub fn stored_json(shard: &ShardView, mut visit: impl FnMut(StoredJson)) {
             visit(StoredJson::Effect(decode::<EffectRecord>(&record).effect));
         }
     }
-}
-
-fn all_under(rows: &SpaceView, prefix: &'static [u8]) -> impl Iterator<Item = (Bytes, Bytes)> {
-    let first = rows.under(prefix, None, ROWS_AT_ONCE);
-    successors(Some(first), move |page| {
-        Some(rows.under(prefix, Some(&page.last()?.0), ROWS_AT_ONCE))
-    })
-    .flatten()
 }

@@ -217,6 +217,7 @@ impl Sim {
             | Problem::OldBuild
             | Problem::DiskFull
             | Problem::Blocked
+            | Problem::Closing
             | Problem::CallbackDropped => waiting.may_fail,
         };
         let Waiting { gateway, sent, .. } = waiting;

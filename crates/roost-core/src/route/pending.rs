@@ -162,7 +162,11 @@ impl PendingRequest {
             Verdict::Declined(Problem::Overloaded) | Verdict::OverShare if self.open == 0 => {
                 Next::Fail(Problem::Overloaded)
             }
-            Verdict::Declined(Problem::DiskFull) if self.open == 0 => Next::Fail(Problem::DiskFull),
+            Verdict::Declined(problem @ (Problem::DiskFull | Problem::Closing))
+                if self.open == 0 =>
+            {
+                Next::Fail(problem)
+            }
             // An earlier try may yet be answered, and a new one would be declined too.
             Verdict::Declined(Problem::Overloaded | Problem::DiskFull) | Verdict::OverShare => {
                 Next::Wait

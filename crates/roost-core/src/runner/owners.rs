@@ -50,6 +50,10 @@ impl AllOwners<'_> {
         self.each(Owners::failed_work).sum()
     }
 
+    pub fn shards_with_no_old_asks(&self) -> Vec<ShardId> {
+        self.each(Owners::shards_with_no_old_asks).flatten().collect()
+    }
+
     pub fn effects(&self, now: Instant) -> EffectLoad {
         self.0.shared.effects(now)
     }

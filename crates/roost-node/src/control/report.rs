@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_config::{ClusterConfig, ConfigVersion, OwnSettings, expiry_of};
+use roost_core::ids::ShardId;
 use roost_core::shard::Status;
 use roost_disk::Usage;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,9 @@ pub struct NodeReport {
     pub seeks_time: bool,
     /// `None` from release 0.4.0.
     pub own_settings: Option<OwnSettings>,
+    /// Those that it leads, and whose objects' askers all know of their asks. See `finish-upgrade`.
+    #[serde(default)]
+    pub shards_with_no_old_asks: Vec<ShardId>,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -99,6 +103,7 @@ impl NodeReport {
                 own_settings: Some((&node.folder().settings).into()),
                 awaits_time_order: cx.clock.awaits_order(),
                 seeks_time: cx.clock.seeks_time(),
+                shards_with_no_old_asks: core.owners().shards_with_no_old_asks(),
                 status,
                 disk: None,
                 boot_id: None,

@@ -240,6 +240,11 @@ impl From<request::Problem> for Problem {
             request::Problem::CallbackDropped => {
                 Self::new(500, "callback_dropped", Failure::callback_dropped())
             }
+            request::Problem::Closing => Self::new(
+                503,
+                "unavailable",
+                "the object is past its deadline, and is finishing its work",
+            ),
             request::Problem::Blocked => {
                 Self::new(500, "blocked", "this has crashed a node, or an operator has blocked it")
             }

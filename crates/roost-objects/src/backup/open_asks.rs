@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roost_api::failed::NEVER;
+use roost_types::codec;
 use roost_types::ids::ObjectKey;
-use roost_types::{codec, trace};
 
-use crate::messages::MailItem;
-use crate::rows::{AnswerPromise, FAILED, Lineage, LineageStep, PROMISE, TASK, UNSENT};
-use crate::tasks::{Task, asked_row, blocked_message_in};
+use crate::rows::{FAILED, PROMISE, TASK, UNSENT};
+use crate::tasks::{ask_in, asked_row};
 
 /// By asker, the rows that record its asks.
 #[derive(Default)]
@@ -35,36 +34,4 @@ impl OpenAsks {
     pub fn rows_of(&self, object: &ObjectKey) -> impl Iterator<Item = (Bytes, Bytes)> {
         self.0.get(object).into_iter().flatten().map(|row| (row.clone(), codec::encode(&NEVER)))
     }
-}
-
-/// The asker, the receiver and the lineage of the reply.
-fn ask_in(
-    object: &ObjectKey,
-    row: &[u8],
-    value: &Bytes,
-) -> Option<(ObjectKey, ObjectKey, Lineage)> {
-    if let Some(rest) = row.strip_prefix(UNSENT) {
-        let other =
-            Bytes::copy_from_slice(rest.split(|&byte| byte == 0).next()?).try_into().ok()?;
-        return match codec::decode(value).ok()? {
-            MailItem::Reply(_, reply) | MailItem::TracedReply(_, reply, _) => {
-                Some((other, object.clone(), reply))
-            }
-            item => Some((object.clone(), other, item.lineage_of_reply_to_it()?)),
-        };
-    }
-    let (asker, asked) = if row.starts_with(PROMISE) {
-        let AnswerPromise::Reply { to, lineage, .. } = codec::decode(value).ok()? else {
-            return None;
-        };
-        (to, lineage)
-    } else {
-        let (task, lineage) = match row.starts_with(TASK) {
-            true => trace::decode_row(value).ok()?.0,
-            false => blocked_message_in(row, value).map(|(_, task, it)| (task, Some(it)))?,
-        };
-        let Task::Message { from, message } = task else { return None };
-        (from, message.reply.and(lineage)?)
-    };
-    Some((asker, object.clone(), asked.then(LineageStep::Reply)))
 }

@@ -117,6 +117,11 @@ impl Channels {
         self.oldest_for(peer).is_none_or(|oldest| oldest > seq)
     }
 
+    /// The last record for each shard that has yet to acknowledge some.
+    pub fn last_unacknowledged(&self, txn: &Txn<'_>) -> Vec<(ShardId, ChannelSeq)> {
+        self.outbound.keys().map(|&peer| (peer, last_sent_to(txn, peer))).collect()
+    }
+
     fn oldest_for(&self, peer: ShardId) -> Option<ChannelSeq> {
         Some(self.outbound.get(&peer)?.window.items().front()?.0.seq)
     }

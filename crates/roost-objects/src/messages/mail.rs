@@ -28,6 +28,11 @@ pub enum MailContents {
     /// They go ahead of the messages that are held up.
     Replies(MailSender, Vec<MailItem>),
     RepliesReceived(MailSender),
+    /// The sender has yet to give the replies with these lineages. From wire version 8 on, as are the next two.
+    Owed(MailSender, Vec<Lineage>),
+    /// The sender's deadline waits for an ask that may have been answered.
+    WhatIsOwed(MailSender),
+    NothingOwed(MailSender),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,10 +5,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_api::closing::STEPS_WAITED_FOR;
+use roost_types::Context;
 use roost_types::ids::Version;
+use roost_types::request::Problem;
 use roost_types::time::{Instant, Timestamp};
 
 use crate::rows::TaskId;
+
+/// Most objects close within a round trip or an effect, and their callers need not hear of it.
+const WAITED_OUT_BY_CALLS: Duration = Duration::from_secs(2);
 
 pub struct Closing {
     /// The due timers whose turns would delete the object. None if it has only expired.
@@ -69,6 +74,12 @@ impl Closing {
 
     pub fn check_again(&mut self) {
         self.phase = ClosingPhase::Checking(TaskSearch::default());
+    }
+
+    /// A gateway tries again after the one, and passes the other on at once.
+    pub fn problem(&self, cx: &Context) -> Problem {
+        let is_long = cx.now.instant - self.began >= WAITED_OUT_BY_CALLS;
+        if is_long && cx.map.wire_8_in_force() { Problem::Closing } else { Problem::Unavailable }
     }
 
     pub fn is_waiting(&self) -> bool {

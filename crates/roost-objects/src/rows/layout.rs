@@ -7,7 +7,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_storage::copier::row_cost;
-use roost_storage::{Patch, Space, end_of, fill_page};
+use roost_storage::{Patch, Space, SpaceView, end_of, fill_page};
 use roost_types::cluster::Slot;
 use roost_types::codec;
 use serde::Serialize;
@@ -133,6 +133,9 @@ pub static OLD_THROUGH: Space = space(b"L");
 
 /// Object key: what it has left here that keeps its confinement in force. From disk format 7 on.
 pub static LINGERING: Space = space(b"M");
+
+/// The empty key: every asker has been told of the asks that release 0.4.0 left here. From disk format 7 on.
+pub static OLD_ASKS_FOUND: Space = space(b"I");
 
 /// The empty key: no object has timers that a delete under release 0.3.0 left. From disk format 7 on.
 pub static OLD_TIMERS_SWEPT: Space = space(b"O");
@@ -274,6 +277,16 @@ impl PatchExt for Patch {
         let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Self { rows, ..Self::default() }
     }
+}
+
+/// Reads a page at a time.
+pub fn all_under(rows: &SpaceView, prefix: &[u8]) -> impl Iterator<Item = (Bytes, Bytes)> {
+    const ROWS_AT_ONCE: usize = 256;
+
+    let next = move |page: &Vec<(Bytes, Bytes)>| {
+        Some(rows.under(prefix, Some(&page.get(ROWS_AT_ONCE - 1)?.0), ROWS_AT_ONCE))
+    };
+    std::iter::successors(Some(rows.under(prefix, None, ROWS_AT_ONCE)), next).flatten()
 }
 
 #[cfg(test)]

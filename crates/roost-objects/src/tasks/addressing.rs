@@ -114,6 +114,11 @@ fn mail_row(to: &ObjectKey, MailMark { term, number }: MailMark) -> Bytes {
 }
 
 impl Addressing {
+    /// Whether mail may be waiting until the object's shard is found.
+    pub fn has_mail_for(&mut self, to: &ObjectKey, txn: &Txn<'_>) -> bool {
+        self.receivers.contains_key(to) || self.may_have_unread_mail(to, txn)
+    }
+
     pub fn new(term: Term, now: Instant) -> Self {
         Self {
             mark: MailMark { term, number: 0 },

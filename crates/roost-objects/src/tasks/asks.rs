@@ -2,7 +2,9 @@
 //!
 //! Each has a row, named by its receiver and by the lineage that its reply will have. Release 0.4.0
 //! neither writes nor removes such rows. So mail that it may have sent counts as an ask until it is
-//! acknowledged, and a row that it may have left behind counts only for a time.
+//! acknowledged, and a row that it may have left behind is *unsure*. Until `finish-upgrade` that counts
+//! for a time. From then on it counts until its receiver says that it owes nothing, and receivers tell
+//! of the asks that have no row (`old_asks`).
 
 use std::time::Duration;
 
@@ -13,15 +15,21 @@ use roost_storage::Patch;
 use roost_types::bugs::Bug;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Timestamp;
+use roost_types::{codec, trace};
 
 use super::Tasks;
+use super::blocked::blocked_message_in;
 use super::mail::awaited_row;
+use super::queue::Task;
 use super::unfinished::{Finding, Unfinished};
-use crate::messages::MailItem;
+use crate::messages::{MailContents, MailItem};
 use crate::object::Object;
-use crate::rows::{ASKED, AWAITED, Lineage, PatchExt, RowsExt, decode, row};
+use crate::rows::{
+    ASKED, AWAITED, AnswerPromise, Lineage, LineageStep, PROMISE, PatchExt, RowsExt, TASK, UNSENT,
+    all_under, decode, row,
+};
 
-/// How long an ask from before `finish-upgrade` is waited for.
+/// How long an unsure ask is waited for, while its receiver cannot be asked about it.
 const UNSURE_ASK_LIFETIME: Duration = Duration::from_hours(1);
 
 /// An object that awaits more receivers than this waits until there are fewer.
@@ -31,7 +39,7 @@ fn asked_prefix(receiver: &ObjectKey) -> Bytes {
     row(&[ASKED, receiver.as_bytes(), &[0]])
 }
 
-/// Its value is the time until which it counts.
+/// Its value is [`NEVER`], or else the ask is unsure, and that is the time until which it counts.
 pub fn asked_row(receiver: &ObjectKey, reply: Lineage) -> Bytes {
     row(&[&asked_prefix(receiver), &reply.name()])
 }
@@ -40,6 +48,38 @@ pub fn asked_row(receiver: &ObjectKey, reply: Lineage) -> Bytes {
 pub fn receiver_of_ask(row: &[u8]) -> Option<ObjectKey> {
     let (rest, _reply) = row.strip_prefix(ASKED)?.split_last_chunk::<16>()?;
     Bytes::copy_from_slice(rest.strip_suffix(&[0])?).try_into().ok()
+}
+
+/// The asker, the receiver and the lineage of the reply, if one of the object's rows shows an open ask.
+pub fn ask_in(
+    object: &ObjectKey,
+    row: &[u8],
+    value: &Bytes,
+) -> Option<(ObjectKey, ObjectKey, Lineage)> {
+    if let Some(rest) = row.strip_prefix(UNSENT) {
+        let other =
+            Bytes::copy_from_slice(rest.split(|&byte| byte == 0).next()?).try_into().ok()?;
+        return match codec::decode(value).ok()? {
+            MailItem::Reply(_, reply) | MailItem::TracedReply(_, reply, _) => {
+                Some((other, object.clone(), reply))
+            }
+            item => Some((object.clone(), other, item.lineage_of_reply_to_it()?)),
+        };
+    }
+    let (asker, asked) = if row.starts_with(PROMISE) {
+        let AnswerPromise::Reply { to, lineage, .. } = codec::decode(value).ok()? else {
+            return None;
+        };
+        (to, lineage)
+    } else {
+        let (task, lineage) = match row.starts_with(TASK) {
+            true => trace::decode_row(value).ok()?.0,
+            false => blocked_message_in(row, value).map(|(_, task, it)| (task, Some(it)))?,
+        };
+        let Task::Message { from, message } = task else { return None };
+        (from, message.reply.and(lineage)?)
+    };
+    Some((asker, object.clone(), asked.then(LineageStep::Reply)))
 }
 
 impl Tasks<'_, '_> {
@@ -66,6 +106,45 @@ impl Tasks<'_, '_> {
         }
     }
 
+    /// A reply may have passed this news, so the asks are unsure.
+    pub(super) fn on_owed(&mut self, object: &Object, by: &ObjectKey, replies: &[Lineage]) {
+        for &reply in replies.iter().filter(|_| object.header.schema.is_some()) {
+            let row = asked_row(by, reply);
+            if self.txn.space(&object.space).get(&row).is_none() {
+                self.txn.put(&object.space, row, &Timestamp::default());
+            }
+        }
+    }
+
+    /// The batch that `by` has just handled may have had asks with no rows.
+    pub(super) fn doubt_acknowledged_asks(&mut self, object: &Object, by: &ObjectKey) {
+        if self.txn.cx.map.wire_8_in_force() && self.may_have_unrecorded_asks(object, by) {
+            self.on_owed(object, by, &[Lineage::from_name(&"any ask")]);
+        }
+    }
+
+    /// The asker asks again whenever it changes, as it does with each reply, so only a no needs saying.
+    pub(super) fn on_asked_what_is_owed(&mut self, object: &Object, asker: &ObjectKey) {
+        let rows = self.txn.space(&object.space);
+        let is_for_asker = |(row, value): (Bytes, Bytes)| {
+            ask_in(&object.key, &row, &value).is_some_and(|it| it.0 == *asker)
+        };
+        if !self.awaits(object, asker) && !all_under(&rows, PROMISE).any(is_for_asker) {
+            self.dispatch(asker, MailContents::NothingOwed(self.sender(object)));
+        }
+    }
+
+    /// Any ask that has been sent since the question is sure.
+    pub(super) fn on_nothing_owed(&mut self, object: &mut Object, by: &ObjectKey) {
+        let (rows, prefix) = (self.txn.space(&object.space), asked_prefix(by));
+        let unsure = all_under(&rows, &prefix).filter(|it| decode::<Timestamp>(&it.1) != NEVER);
+        let patch = unsure.map(|it| it.0).fold(Patch::default(), Patch::remove);
+        drop(rows);
+        if !patch.rows.is_empty() {
+            self.save(object, patch);
+        }
+    }
+
     /// Their replies are still delivered, if they come.
     pub(super) fn stop_waiting_for_answers(&mut self, object: &Object) {
         self.txn.write(&object.space, Patch::clearing(ASKED));
@@ -83,11 +162,19 @@ impl Tasks<'_, '_> {
     pub(super) fn find_open_ask(&mut self, object: &Object) -> Finding {
         let first = self.txn.space(&object.space).under(ASKED, None, 1).pop();
         if let Some((row, until)) = first {
-            if decode::<Timestamp>(&until) <= object.time(self.txn.cx.now.wall) {
+            let (until, time) = (decode::<Timestamp>(&until), object.time(self.txn.cx.now.wall));
+            let receiver = receiver_of_ask(&row).expect("the row names an object");
+            if !self.txn.cx.map.wire_8_in_force() && until <= time {
                 self.txn.remove(&object.space, row);
                 return Finding::Unknown;
             }
-            let receiver = receiver_of_ask(&row).expect("the row names an object");
+            // Only once it has handled them all does the receiver know of every ask.
+            if self.txn.cx.map.wire_8_in_force()
+                && until != NEVER
+                && !self.awaits(object, &receiver)
+            {
+                self.dispatch(&receiver, MailContents::WhatIsOwed(self.sender(object)));
+            }
             return Finding::Found(Unfinished::AnswerFrom(receiver));
         }
         let prefix = row(&[AWAITED, &[ObjectKey::TAG]]);

@@ -139,6 +139,9 @@ impl Tasks<'_, '_> {
             MailContents::RepliesReceived(sender) => {
                 self.on_replies_received(object, &sender.object)
             }
+            MailContents::Owed(sender, replies) => self.on_owed(object, &sender.object, &replies),
+            MailContents::WhatIsOwed(sender) => self.on_asked_what_is_owed(object, &sender.object),
+            MailContents::NothingOwed(sender) => self.on_nothing_owed(object, &sender.object),
             MailContents::PlainEffectResult(ticket, result) => {
                 self.on_effect_result(object, ticket, result.map_err(Failure::effect_failed));
             }

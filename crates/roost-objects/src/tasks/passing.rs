@@ -62,6 +62,7 @@ impl Tasks<'_, '_> {
 
     /// `to` has handled the last batch.
     pub(super) fn on_acknowledged(&mut self, object: &mut Object, to: &ObjectKey) {
+        self.doubt_acknowledged_asks(object, to);
         if let Some(passing) = self.passing(object, to) {
             if passing.is_under_way {
                 let passing = Passing { is_acknowledged: true, ..passing };

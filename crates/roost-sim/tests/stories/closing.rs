@@ -59,7 +59,8 @@ fn assert_finishes_and_goes(sim: &mut Sim) {
 #[track_caller]
 fn assert_closing(sim: &mut Sim) {
     let response = sim.request(GATEWAY, write_request(&errand(), "probe", json!({})));
-    assert_eq!(response.unwrap().answer, Err((Problem::Unavailable, Outcome::NotApplied)));
+    let problem = if sim.map().wire_8_in_force() { Problem::Closing } else { Problem::Unavailable };
+    assert_eq!(response.unwrap().answer, Err((problem, Outcome::NotApplied)));
     assert!(inspect(sim, &errand()).exists);
 }
 
@@ -257,25 +258,59 @@ fn a_deadline_waits_for_an_ask_that_release_0_4_sent_and_that_has_yet_to_be_hand
 
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_so_it_does_once_that_ask_is_handled_and_a_callback_has_yet_to_answer_it() {
+fn so_it_does_if_that_ask_is_handled_after_the_upgrade_and_a_callback_has_yet_to_answer_it() {
     let mut sim = upgrade_during_an_ask_that_is_stalled_in("helped");
-    assert!(inspect(&mut sim, &errand()).exists, "KNOWN BUG: only its receiver knows of the ask");
+    assert_closing(&mut sim);
+    restart_in_turn(&mut sim);
+    assert_finishes_and_goes(&mut sim);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn so_it_does_if_only_the_receiver_knows_of_that_ask_wherever_it_goes() {
+    for (is_drained, is_moved) in [(false, false), (true, false), (false, true)] {
+        let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+        stall_the_helper(&mut sim);
+        roost_core::bugs::Bug::ForgottenAsks.plant();
+        start(&mut sim, [ask(true)], None);
+        sim.run_for(ERRAND_LIFETIME / 3);
+        let helper = object_key("witness", HELPER);
+        if is_drained {
+            sim.drain(sim.owner(&helper).unwrap());
+        }
+        sim.put_new_wire_version_in_force();
+        if is_moved {
+            pin(&mut sim, &helper, "nyc3");
+        }
+        sim.run_for(secs(60));
+        assert_closing(&mut sim);
+        restart_in_turn(&mut sim);
+        assert_finishes_and_goes(&mut sim);
+    }
 }
 
 // An upgraded owner asks, and one of release 0.4.0 takes the answer, and so leaves the record.
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_deadline_waits_for_no_ask_whose_answer_release_0_4_has_taken() {
+fn a_deadline_waits_for_no_ask_whose_answer_release_0_4_has_taken() {
     let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
     roost_core::bugs::Bug::KeptAsks.plant();
     start(&mut sim, [ask(false)], Some(5000));
     sim.run_for(secs(2));
     assert_eq!(findings(&mut sim)[0], json!([[errand().id(), "Finished"]]));
     sim.put_new_wire_version_in_force();
-    sim.run_for(secs(120));
-    assert!(!inspect(&mut sim, &errand()).exists, "KNOWN BUG: it stays closing for an hour");
+    sim.run_for(secs(4));
+    assert!(!inspect(&mut sim, &errand()).exists);
+}
+
+#[test]
+fn a_call_to_an_object_that_stays_closing_is_told_so_at_once() {
+    let mut sim = cluster_whose_effects_take(secs(9));
+    start(&mut sim, [Effect], Some(500));
+    sim.run_for(secs(3));
+    let began = sim.now();
+    assert_closing(&mut sim);
+    assert!(sim.now() - began < ms(100), "{:?}", sim.now() - began);
 }
 
 // Release 0.4.0 may have taken the answer, and left the record of the ask.
@@ -284,11 +319,23 @@ fn an_ask_from_before_finish_upgrade_keeps_no_object_closing_for_good() {
     let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
     stall_the_helper(&mut sim);
     start(&mut sim, [ask(true)], Some(100));
-    sim.put_new_wire_version_in_force();
     sim.set_time(59 * 60_000);
     assert_closing(&mut sim);
     sim.run_for(secs(100));
     assert!(!inspect(&mut sim, &errand()).exists);
+}
+
+#[test]
+fn after_finish_upgrade_such_an_ask_is_waited_for_until_it_is_answered() {
+    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+    stall_the_helper(&mut sim);
+    start(&mut sim, [ask(true)], Some(100));
+    sim.put_new_wire_version_in_force();
+    sim.set_time(59 * 60_000);
+    sim.run_for(secs(100));
+    assert_closing(&mut sim);
+    restart_in_turn(&mut sim);
+    assert_finishes_and_goes(&mut sim);
 }
 
 #[test]

@@ -248,6 +248,8 @@ pub enum Problem {
     Blocked,
     /// The call began, and the callback that was to answer it has been dropped. From wire version 6 on.
     CallbackDropped,
+    /// The object has been past its deadline for some time. From wire version 8 on.
+    Closing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
