@@ -1,10 +1,12 @@
 // Single attempts over HTTP, by the caller's `fetch` or the global one.
 //
-// An answer counts only in a node's form. A success, whose form is plain enough for another server to
-// have too, also needs the node's `Roost-Time`, unless the way to its gateway drops that header.
+// An answer counts only in a node's form, and if it echoes a word that was made up for its request. That may
+// be missing only once a node's refusal has come that way without it, as from a node of release 0.4.0 or
+// through a proxy that rewrites headers. A success then needs `Roost-Time`, unless the refusal lacked that too.
 
 import { RoostError, STALE_STAMP } from "./answer.js";
 import { isAnswer, isProblem, NotFromNode, tryJson } from "./forms.js";
+import { randomText } from "./random.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
 
@@ -12,13 +14,18 @@ export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
 const FETCH_AT_IMPORT = globalThis.fetch;
 const FRAGILE_PATH = /^\/v1\/[^?]*%2F[^?]*/;
-/** Every node refuses it, and every proxy that passes calls passes it. */
-const NO_OBJECT = "/v1/objects/-/-/-/-";
+/** Every node refuses what is under it, and every proxy that passes calls passes that. */
+const NO_OBJECT = "/v1/objects/-/-/-";
+const ECHO = /; *echo=(\w*)/;
+
+/** The best sign that a node's answers have on the way from one gateway. */
+type Sign = "echo" | "time" | "form";
 
 export class Http {
   readonly #custom: Fetch | undefined;
-  /** The gateways from which `Roost-Time` is known to come. */
-  readonly #timed = new Set<string>();
+  readonly #signs = new Map<string, Sign>();
+  #wordPrefix: string | undefined;
+  #words = 0;
 
   constructor(custom: Fetch | undefined) {
     this.#custom = custom;
@@ -59,33 +66,79 @@ export class Http {
   async #exchange(
     gateway: string,
     { path, isSuccess = isAnswer }: HttpRequest,
-    init: RequestInit,
+    init: RequestInit & { headers: Headers },
     trickle: Trickle,
   ): Promise<Success | Failure> {
+    const word = this.#askForEcho(init.headers);
     const response = await this.fetch(gateway + path, init);
     const { ok, status, headers } = response;
     const body = tryJson(await readText(response, trickle));
     const time = headers.get("roost-time") ?? undefined;
-    if (Number(time) > 0) this.#timed.add(gateway);
-    if (!ok && isProblem(body)) {
-      const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
-      const correction = status === STALE_STAMP ? body.time : undefined;
-      return { error: new RoostError({ ...body, status }), retryAfterMs, time, correction };
+    const problem = !ok && isProblem(body) ? body : undefined;
+    if (problem === undefined && !(ok && isSuccess(body))) throw new NotFromNode(status);
+    // One is tried again either way, and the other is of a node that has not read the headers.
+    const needsNoEcho = problem !== undefined && (problem.retryable || status === 431);
+    const echo = echoIn(headers);
+    if (echo === word) this.#signs.set(gateway, "echo");
+    else if (
+      echo !== undefined ||
+      !(needsNoEcho || (await this.#mayLackEcho(gateway, response, init)))
+    ) {
+      throw new NotFromNode(status);
     }
-    if (!ok || !isSuccess(body)) throw new NotFromNode(status);
-    if (time === undefined && this.#timed.has(gateway)) {
-      const refusal = await this.refusalAt(gateway, init);
-      if (refusal === undefined || refusal.has("roost-time")) throw new NotFromNode(status);
-      this.#timed.delete(gateway);
-    }
-    return { body, owner: headers.get("roost-owner") ?? undefined, time };
+    if (problem === undefined)
+      return { body, owner: headers.get("roost-owner") ?? undefined, time };
+    const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
+    const correction = status === STALE_STAMP ? problem.time : undefined;
+    return { error: new RoostError({ ...problem, status }), retryAfterMs, time, correction };
+  }
+
+  /** It goes in `Accept` and comes back in `Content-Type`, which proxies keep and browsers allow. */
+  #askForEcho(headers: Headers): string {
+    // Some runtimes give no random numbers while a module loads.
+    this.#wordPrefix ??= randomText().slice(0, 12);
+    const word = this.#wordPrefix + (this.#words++).toString(36);
+    headers.set("accept", `*/*; echo=${word}`);
+    return word;
+  }
+
+  async #mayLackEcho(
+    gateway: string,
+    { ok, url, headers }: Response,
+    init: RequestInit,
+  ): Promise<boolean> {
+    const isTimed = headers.has("roost-time");
+    // No network has brought a response with no URL, so it is the program's own, as a mock's is.
+    if (!url && !this.#signs.has(gateway)) return true;
+    if (isTimed && this.#signs.get(gateway) === "form") this.#signs.set(gateway, "time");
+    const isUsual = () => {
+      const sign = this.#signs.get(gateway);
+      return sign === "form" || (sign === "time" && (isTimed || !ok));
+    };
+    if (isUsual()) return true;
+    const refusal = await this.refusalAt(gateway, init);
+    if (refusal === undefined) return false;
+    const sign = refusal.has("roost-time") ? "time" : "form";
+    this.#signs.set(gateway, echoIn(refusal) === undefined ? sign : "echo");
+    return isUsual();
   }
 
   /** Asks for what only a node would say, and gives its headers if it comes. */
-  async refusalAt(gateway: string, { headers, signal }: RequestInit): Promise<Headers | undefined> {
-    const response = await this.fetch(gateway + NO_OBJECT, { headers, signal });
-    return isProblem(tryJson(await response.text())) ? response.headers : undefined;
+  async refusalAt(gateway: string, init: RequestInit): Promise<Headers | undefined> {
+    const headers = new Headers(init.headers);
+    const word = this.#askForEcho(headers);
+    // No cache has an answer under a new path.
+    const response = await this.fetch(`${gateway}${NO_OBJECT}/${word}`, {
+      headers,
+      signal: init.signal,
+    });
+    const isRefusal = isProblem(tryJson(await response.text()));
+    return isRefusal && (echoIn(response.headers) ?? word) === word ? response.headers : undefined;
   }
+}
+
+function echoIn(headers: Headers): string | undefined {
+  return ECHO.exec(headers.get("content-type") ?? "")?.[1];
 }
 
 async function readText(response: Response, trickle: Trickle): Promise<string> {

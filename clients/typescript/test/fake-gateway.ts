@@ -28,7 +28,7 @@ export function problemOf(status: number, more: object = {}): object {
 
 export function problem(status: number, outcome: string, more: object = {}): Step {
   return (response) => {
-    response.writeHead(status, { "content-type": "application/problem+json" });
+    response.writeHead(status);
     response.end(JSON.stringify(problemOf(status, { outcome, ...more })));
   };
 }
@@ -36,6 +36,11 @@ export function problem(status: number, outcome: string, more: object = {}): Ste
 /** A watch may poll whenever its socket is slow to open, so its snapshots get a step of their own. */
 export function snapshotsApart(snapshot: Step, other: Step): Step {
   return (response) => (response.req.headers["roost-read"] ? snapshot : other)(response);
+}
+
+/** As a proxy, a cache or a node of release 0.4.0 would answer. */
+export function unechoed(step: Step): Step {
+  return (response) => step(response.setHeader("content-type", "application/json"));
 }
 
 export const hangUp: Step = (response) => response.destroy();
@@ -61,6 +66,8 @@ async function serve(test: TestContext, steps: Step[], setAside: (it: IncomingMe
   };
   const server = createServer((request, response) => {
     if (isFrozen || setAside(request)) return;
+    const echo = request.headers.accept?.match(/; echo=.*/)?.[0] ?? "";
+    response.setHeader("content-type", `application/json${echo}`);
     steps[Math.min(requests.push(request.headers), steps.length) - 1]?.(response);
   });
   const sockets = new WebSocketServer({ server });

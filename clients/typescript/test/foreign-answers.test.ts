@@ -10,6 +10,7 @@ import {
   logAt,
   problem,
   type Step,
+  unechoed,
 } from "./fake-gateway.js";
 
 function page(status: number, body: string, type = "application/json"): Step {
@@ -20,7 +21,23 @@ function timed(step: Step): Step {
   return (response) => step(response.setHeader("roost-time", "5000000"));
 }
 
+function json(body: unknown): Step {
+  return (response) => response.end(JSON.stringify(body));
+}
+
+const LIKE_ANY_ANSWER = JSON.stringify({
+  result: "old",
+  version: 9,
+  id: `${"b".repeat(32)}@nyc1`,
+  ids: [],
+  next: null,
+});
+
 const FOREIGN: Record<string, Step> = {
+  "a door with a node's exact form": page(200, LIKE_ANY_ANSWER),
+  "a cache of another request's answer": timed(
+    page(200, LIKE_ANY_ANSWER, "application/json; echo=7"),
+  ),
   "a waiting room": page(200, '{"queued":true,"id":"7","minutes":4}'),
   "a JSON-RPC server": page(200, '{"version":"1.1","result":"queued"}'),
   "an empty success": page(204, ""),
@@ -46,9 +63,9 @@ for (const [what, foreign] of Object.entries(FOREIGN)) {
     await watch.return();
 
     const id = `${"a".repeat(32)}@nyc1`;
-    assert.equal(await (await past(page(200, JSON.stringify({ id })))).mintId(), id);
+    assert.equal(await (await past(json({ id }))).mintId(), id);
     const ids = { ids: ["a"], next: null };
-    assert.deepEqual(await (await past(page(200, JSON.stringify(ids)))).list("log"), ids);
+    assert.deepEqual(await (await past(json(ids))).list("log"), ids);
   });
 
   test(`${what} leaves a write's outcome unknown`, async (t) => {
@@ -73,7 +90,7 @@ for (const status of [301, 302, 303, 307, 308]) {
 }
 
 test("a success that lacks the header which its gateway used to send is not a node's", async (t) => {
-  const lookAlike = answer("queued", 1);
+  const lookAlike = unechoed(answer("queued", 1));
   for (const refusal of [lookAlike, timed(problem(404, "not_applied"))]) {
     const steps = [timed(answer(null, 1)), lookAlike, refusal, timed(answer("real", 2))];
     const log = logAt(await fakeGateway(t, ...steps));
@@ -85,14 +102,41 @@ test("a success that lacks the header which its gateway used to send is not a no
 test("a proxy that begins to drop that header costs one more request", async (t) => {
   const steps = [
     timed(answer(null, 1)),
-    answer(null, 2),
-    problem(404, "not_applied"),
-    answer(null, 3),
+    ...[answer(null, 2), problem(404, "not_applied"), answer(null, 3)].map(unechoed),
   ];
   const gateway = await fakeGateway(t, ...steps);
   const log = logAt(gateway);
   for (const version of [1, 2, 3]) assert.equal((await log.call("append")).version, version);
   assert.equal(gateway.requests.length, 4);
+});
+
+test("a first answer with a node's form and headers is not a node's without the echo", async (t) => {
+  for (const stale of [answer("old", 1), problem(409, "not_applied")]) {
+    const steps = [unechoed(stale), problem(404, "not_applied"), answer("real", 2)].map(timed);
+    assert.equal((await logAt(await fakeGateway(t, ...steps)).read("length")).result, "real");
+  }
+});
+
+test("a node of release 0.4.0 costs one more request", async (t) => {
+  const steps = [answer(null, 1), problem(404, "not_applied"), answer(null, 2)];
+  const gateway = await fakeGateway(t, ...steps.map(unechoed).map(timed));
+  const log = logAt(gateway);
+  for (const version of [1, 2]) assert.equal((await log.call("append")).version, version);
+  assert.equal(gateway.requests.length, 3);
+});
+
+test("a mock of fetch needs no echo", async () => {
+  const fetch = async () => Response.json({ result: "mock", version: 1 });
+  const log = new Roost({ gateways: ["http://127.0.0.1:14499"], fetch }).object("log", "a");
+  assert.equal((await log.call("append")).result, "mock");
+});
+
+test("assumed_: nothing on the way copies a node's echo", async (t) => {
+  const [forger, node] = [
+    await fakeGateway(t, answer("forged", 9)),
+    await fakeGateway(t, answer("real", 1)),
+  ];
+  assert.equal((await logAt(forger, node).call("append")).result, "forged");
 });
 
 const FOREIGN_FRAMES: Record<string, (frame: { id: number }) => unknown> = {

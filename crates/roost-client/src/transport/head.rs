@@ -13,6 +13,8 @@ pub(crate) struct Head {
     pub time: Option<u64>,
     /// It is an error that says that every node's routes tell the time too.
     pub times_routes: bool,
+    /// The word that it repeats from the request, if any.
+    pub echo: Option<u64>,
     pub owner: Option<String>,
     pub retry_after_seconds: Option<u32>,
 }
@@ -31,11 +33,19 @@ impl Head {
             b"roost-renewals" => self.needs_renewal = value == b"on",
             b"roost-time" => self.time = parse(value),
             b"roost-timed" => self.times_routes = value == b"routes",
+            b"content-type" => self.echo = echo_in(value),
             b"roost-owner" => self.owner = parse(value),
             b"retry-after" => self.retry_after_seconds = parse(value),
             _ => {}
         }
     }
+}
+
+/// One that this client cannot have made up is another's, and reads as zero.
+fn echo_in(content_type: &[u8]) -> Option<u64> {
+    let mut parameters = content_type.split(|&byte| byte == b';');
+    let word = parameters.find_map(|it| it.trim_ascii().strip_prefix(b"echo="))?;
+    Some(parse(word).unwrap_or(0))
 }
 
 fn parse<T: std::str::FromStr>(value: &[u8]) -> Option<T> {

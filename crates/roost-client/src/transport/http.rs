@@ -24,7 +24,7 @@ use super::head::Head;
 use super::http2::{Http2, NotTaken};
 use super::line::Line;
 use super::metered::Metered;
-use super::provenance::{Form, PassesTime};
+use super::provenance::{Form, Way};
 use super::request::{Draft, Request};
 use super::response::{Body, Response, Whole};
 use super::trickle::Trickle;
@@ -70,7 +70,7 @@ pub(crate) struct Endpoint {
     pub url: String,
     parsed_url: Uri,
     pub trickle: Arc<Trickle>,
-    pub(super) passes_time: PassesTime,
+    pub(super) way: Way,
     calls: Line<Http2>,
     watches: WatchLines,
     fallback: Fallback,
@@ -78,9 +78,9 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     pub fn new(url: String) -> Self {
-        let (trickle, passes_time, calls, watches, fallback) = Default::default();
+        let (trickle, way, calls, watches, fallback) = Default::default();
         let parsed_url = url.parse().expect("gateway URLs are checked when the client is built");
-        Self { url, parsed_url, trickle, passes_time, calls, watches, fallback }
+        Self { url, parsed_url, trickle, way, calls, watches, fallback }
     }
 
     /// A proxy may serve the gateway under a path of its own.
@@ -230,14 +230,15 @@ impl Http {
     pub async fn exchange(
         &self,
         gateway: &Endpoint,
-        request: Request,
+        mut request: Request,
         form: Form,
     ) -> Result<RawReply, Error> {
+        let word = form.ask_for_echo(&mut request);
         let answer = self.round_trip(gateway, request).await?;
+        self.require_from_node(gateway, (form, word), &answer).await?;
         if let Some(problem) = answer.problem() {
             return Err(problem.into());
         }
-        self.require_from_node(gateway, form, &answer).await?;
         match answer.head.status {
             status if status.is_success() => {
                 Ok(RawReply { body: answer.body, owner: answer.head.owner })
@@ -256,7 +257,7 @@ impl Http {
         };
         let response = self.send_on((Traffic::Calls, connection), gateway, request).await?;
         if let Some(time) = response.head.time {
-            gateway.passes_time.note();
+            gateway.way.on_time();
             self.time.hear(time);
         }
         let answer = response.finish(gateway).await?;

@@ -1,7 +1,8 @@
 //! Tells a node's answer from that of a proxy or a waiting room in its place, which is no answer.
 //!
-//! A node's errors have a form that nothing else has. Any other answer needs the node's `Roost-Time`,
-//! unless the way to its gateway drops that header. A call's success needs its own form too.
+//! An answer needs a node's form, and under `/v1/` it must echo a word that was made up for its request. A
+//! route's answer is its handler's, and needs `Roost-Time`. Either may be missing only once a node's refusal
+//! has come that way without it, as from a node of release 0.4.0 or through a proxy that rewrites headers.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -11,11 +12,12 @@ use serde::de::IgnoredAny;
 
 use super::head::Head;
 use super::http::{Endpoint, Http};
+use super::request::Request;
 use super::response::Whole;
 use crate::{Error, Problem};
 
-/// Every node refuses it, and every proxy that passes calls passes it.
-const NO_OBJECT: &str = "/v1/objects/-/-/-/-";
+/// Every node refuses what is under it, and every proxy that passes calls passes that.
+const NO_OBJECT: &str = "/v1/objects/-/-/-";
 
 /// What a node answers a request with, if not with a problem.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,44 +54,90 @@ impl Form {
     }
 }
 
-/// Whether `Roost-Time` is known to come from a gateway.
+/// What a node's answers have been seen to lack on the way from one gateway.
 #[derive(Default)]
-pub(crate) struct PassesTime(AtomicBool);
+pub(crate) struct Way {
+    lacks_echo: AtomicBool,
+    lacks_time: AtomicBool,
+}
 
-impl PassesTime {
-    pub fn note(&self) {
-        self.0.store(true, Relaxed);
+impl Way {
+    /// Threads share the flag, so it is written only if it changes.
+    fn rule_out(lack: &AtomicBool) {
+        if lack.load(Relaxed) {
+            lack.store(false, Relaxed);
+        }
+    }
+
+    pub fn on_time(&self) {
+        Self::rule_out(&self.lacks_time);
+    }
+}
+
+impl Form {
+    /// Returns the word that the answer is to echo.
+    pub(super) fn ask_for_echo(self, request: &mut Request) -> Option<u64> {
+        (self != Self::Route).then(|| request.ask_for_echo())
     }
 }
 
 impl Http {
-    /// For an answer that is not a problem.
     pub(super) async fn require_from_node(
         &self,
         gateway: &Endpoint,
-        form: Form,
+        (form, word): (Form, Option<u64>),
         answer: &Whole,
     ) -> Result<(), Error> {
-        let is_timed = answer.head.time.is_some();
-        match form.fits(answer) && (is_timed || self.may_lack_time(gateway, form).await?) {
+        let (Head { echo, time, .. }, problem) = (&answer.head, answer.problem());
+        let is_from_node = match (word, problem) {
+            (_, None) if !form.fits(answer) => false,
+            (Some(_), _) if echo.is_some() => {
+                Way::rule_out(&gateway.way.lacks_echo);
+                *echo == word
+            }
+            (None, Some(_)) => true,
+            // It is tried again either way, and a node under load has no time for a second question.
+            (_, Some(problem)) if problem.retryable => true,
+            // A node that has not read the headers cannot echo one.
+            (_, Some(problem)) if problem.status == 431 => true,
+            (Some(_), problem) => {
+                self.may_lack_echo(gateway, time.is_some() || problem.is_some()).await?
+            }
+            (None, None) => time.is_some() || self.may_lack_time(gateway, form).await?,
+        };
+        match is_from_node {
             true => Ok(()),
             false => Err(Error::foreign(&gateway.url, answer.head.status, &answer.body)),
         }
     }
 
-    /// A call's form must do until the header has been seen. Otherwise a node's refusal shows how things are.
+    /// `has_other_sign` is a node's time, or the form of its errors.
+    async fn may_lack_echo(&self, gateway: &Endpoint, has_other_sign: bool) -> Result<bool, Error> {
+        let Way { lacks_echo, lacks_time } = &gateway.way;
+        let is_usual = || lacks_echo.load(Relaxed) && (has_other_sign || lacks_time.load(Relaxed));
+        Ok(is_usual() || self.try_way(gateway).await?.is_some() && is_usual())
+    }
+
     pub(super) async fn may_lack_time(
         &self,
         gateway: &Endpoint,
         form: Form,
     ) -> Result<bool, Error> {
-        if form == Form::Call && !gateway.passes_time.0.load(Relaxed) {
+        if form != Form::Route && gateway.way.lacks_time.load(Relaxed) {
             return Ok(true);
         }
+        let lacks_it =
+            |head: Head| head.time.is_none() || form == Form::Route && !head.times_routes;
+        Ok(self.try_way(gateway).await?.is_some_and(lacks_it))
+    }
+
+    /// Learns from a node's refusal, if one comes, what answers lack on this way.
+    async fn try_way(&self, gateway: &Endpoint) -> Result<Option<Head>, Error> {
         let refusal = Box::pin(self.refusal_at(gateway)).await.map_err(Error::after_doubt)?;
-        let Some(head) = refusal else { return Ok(false) };
-        gateway.passes_time.0.store(head.time.is_some(), Relaxed);
-        Ok(head.time.is_none() || form == Form::Route && !head.times_routes)
+        Ok(refusal.inspect(|head| {
+            gateway.way.lacks_echo.store(head.echo.is_none(), Relaxed);
+            gateway.way.lacks_time.store(head.time.is_none(), Relaxed);
+        }))
     }
 
     /// `None` unless a node answers.
@@ -114,7 +162,12 @@ impl Http {
 
     /// Asks for what only a node would say, and gives its head if it comes.
     async fn refusal_at(&self, gateway: &Endpoint) -> Result<Option<Head>, Error> {
-        let answer = self.get(gateway, NO_OBJECT).await?;
-        Ok(answer.problem().map(|_| answer.head))
+        // No cache has an answer under a new path.
+        let path = format!("{NO_OBJECT}/{:x}", fastrand::u64(..));
+        let mut request = self.head(Method::GET, gateway, path).finish(None)?;
+        let word = request.ask_for_echo();
+        let answer = self.send_probe(gateway, request).await?;
+        let is_fresh = answer.head.echo.is_none_or(|it| it == word);
+        Ok(answer.problem().filter(|_| is_fresh).map(|_| answer.head))
     }
 }

@@ -1,7 +1,7 @@
 //! A request, for either version of HTTP.
 
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{ACCEPT, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderName, HeaderValue, Method, Uri};
 use http_body_util::Full;
@@ -11,8 +11,9 @@ use serde_json::value::RawValue;
 use crate::Error;
 
 static JSON_BODY: HeaderName = CONTENT_TYPE;
+static ECHO: HeaderName = ACCEPT;
 /// Those of a write with a token.
-const USUAL_HEADERS: usize = 5;
+const USUAL_HEADERS: usize = 6;
 
 /// A request that has yet to be checked.
 pub(crate) struct Draft {
@@ -65,6 +66,16 @@ impl Draft {
 }
 
 impl Request {
+    /// Returns the word that a node will repeat.
+    pub fn ask_for_echo(&mut self) -> u64 {
+        let word = fastrand::u64(1..1 << 48);
+        let accept = ["*/*; echo=", itoa::Buffer::new().format(word)].concat();
+        let mut accept = HeaderValue::try_from(accept).expect("it is plain text");
+        accept.set_sensitive(true);
+        self.headers.push((&ECHO, accept));
+        word
+    }
+
     pub fn head_for_http2<'a>(&'a self, gateway: &'a Uri) -> Fields<'a> {
         let mut fields = Fields::default();
         fields.add(":method", self.method.as_str().as_bytes());

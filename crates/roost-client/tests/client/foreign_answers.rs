@@ -12,7 +12,11 @@ type Heads = &'static [(&'static str, &'static str)];
 const TIMED: Heads = &[("roost-time", "0")];
 const TIMED_ON_ROUTES_TOO: Heads = &[("roost-time", "0"), ("roost-timed", "routes")];
 
-const FOREIGN: [(u16, &str); 12] = [
+const OF_RELEASE_0_4: Heads = &[("roost-time", "0"), ("content-type", "application/json")];
+const CACHED: Heads = &[("roost-time", "0"), ("content-type", "application/json; echo=7")];
+
+const FOREIGN: [(u16, &str); 13] = [
+    (200, r#"{"result":null,"version":99,"id":"cached@nyc1"}"#),
     (200, r#"{"queued":true,"id":"7"}"#),
     (200, r#"{"version":"1.1","result":"queued"}"#),
     (200, "<!doctype html>"),
@@ -87,6 +91,34 @@ async fn a_success_that_lacks_the_header_which_its_gateway_used_to_send_is_not_a
     let dropping = Gateway::with_heads(script, |nth| if nth == 0 { TIMED } else { &[] }).await;
     let client = dropping.client();
     assert_eq!([write(&client).await, write(&client).await, write(&client).await], [1, 99, 2]);
+}
+
+#[tokio::test]
+async fn a_first_answer_with_a_nodes_form_and_headers_is_not_a_nodes_without_the_echo() {
+    for stale in [success(99), problem(409, "not_applied")] {
+        let script = vec![stale.clone(), problem(404, "not_applied"), success(2)];
+        let kept_for_curl = |nth| if nth == 0 { OF_RELEASE_0_4 } else { TIMED };
+        assert_eq!(write(&Gateway::with_heads(script, kept_for_curl).await.client()).await, 2);
+
+        let kept_for_a_client = |nth| if nth == 0 { CACHED } else { TIMED };
+        let gateway = Gateway::with_heads(vec![stale, success(2)], kept_for_a_client).await;
+        assert_eq!(write(&gateway.client()).await, 2);
+    }
+}
+
+#[tokio::test]
+async fn a_node_of_release_0_4_costs_one_more_request() {
+    let script = vec![success(1), problem(404, "not_applied"), success(2)];
+    let gateway = Gateway::with_heads(script, |_| OF_RELEASE_0_4).await;
+    let client = gateway.client();
+    assert_eq!([write(&client).await, write(&client).await], [1, 2]);
+    assert_eq!(gateway.writes().len(), 2);
+}
+
+#[tokio::test]
+async fn assumed_nothing_on_the_way_copies_a_nodes_echo() {
+    let forger = Gateway::start(vec![success(99)]).await;
+    assert_eq!(write(&past(&forger, success(3)).await).await, 99);
 }
 
 #[tokio::test]

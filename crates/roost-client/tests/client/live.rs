@@ -21,7 +21,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::scripted::{listen, problem, success};
+use crate::scripted::{listen, of_node, problem, success};
 
 pub const PROTOCOLS: [Protocol; 3] = [Protocol::Http1, Protocol::Auto, Protocol::WebSocket];
 /// As at nginx.
@@ -137,7 +137,7 @@ impl Live {
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<Response<Body>, Infallible> {
-        let is_watch = request.headers().contains_key("accept");
+        let is_watch = request.headers().get("accept").is_some_and(|it| it.as_bytes()[0] != b'*');
         let passed = match self.proxy.get() {
             Some(Proxy::OfTheApi) => "/v1/",
             Some(Proxy::OfObjects) => "/v1/objects/",
@@ -166,7 +166,7 @@ impl Live {
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
         };
         let body = StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed());
-        Ok(Response::new(body))
+        Ok(of_node(request.headers()).body(body).unwrap())
     }
 
     async fn serve_socket(&self, stream: TcpStream) -> Option<()> {

@@ -37,7 +37,8 @@ impl Gateway {
         Self::with_heads(script, |_| &[("roost-time", "0")]).await
     }
 
-    /// `heads` gives the headers of each answer, by its number.
+    /// `heads` gives the headers of each answer, by its number. One that tells the time echoes too, unless
+    /// it has a type of its own.
     pub async fn with_heads(
         script: Vec<(u16, String)>,
         heads: fn(usize) -> &'static [(&'static str, &'static str)],
@@ -50,9 +51,13 @@ impl Gateway {
             let (status, body) = script[seen.len().min(script.len() - 1)].clone();
             let is_healthy = status == 200 && request.uri().path() == "/healthz";
             let body = if is_healthy && body.contains("result") { "ok\n".into() } else { body };
-            let response = heads(seen.len())
-                .iter()
-                .fold(Response::builder(), |it, head| it.header(head.0, head.1));
+            let heads = heads(seen.len());
+            let mut response =
+                heads.iter().fold(Response::builder(), |it, head| it.header(head.0, head.1));
+            let has = |name| heads.iter().any(|it| it.0 == name);
+            if has("roost-time") && !has("content-type") {
+                response = response.header("content-type", echoing_type(request.headers()));
+            }
             seen.push(request.into_parts().0);
             let rest = stream::pending().take(usize::from(status == ENDLESS));
             let body = stream::iter([Ok::<_, Infallible>(Frame::data(Bytes::from(body)))]);
@@ -95,6 +100,16 @@ impl Gateway {
         let keys = self.headers("idempotency-key").into_iter();
         keys.zip(self.headers("idempotency-sequence")).filter(|(key, _)| !key.is_empty()).collect()
     }
+}
+
+/// The head of a node's answer to a request with these headers.
+pub fn of_node(request: &http::HeaderMap) -> http::response::Builder {
+    Response::builder().header("roost-time", "0").header("content-type", echoing_type(request))
+}
+
+fn echoing_type(request: &http::HeaderMap) -> String {
+    let accept = request.get("accept").map_or("", |it| it.to_str().unwrap());
+    format!("application/json{}", accept.strip_prefix("*/*").unwrap_or_default())
 }
 
 pub async fn listen() -> (TcpListener, String) {

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use crate::live::at_last;
-use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, success};
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, of_node, success};
 
 /// It takes 16 s, which is longer than any limit on silence but a watch's.
 const LARGE_BYTES: usize = 320_000;
@@ -114,7 +114,8 @@ async fn reading_gateway(writes: Arc<AtomicUsize>) -> String {
             writes.fetch_add((request.method() == Method::POST).into(), Relaxed);
             tokio::spawn(async move {
                 while request.body_mut().data().await.is_some() {}
-                let mut body = reply.send_response(http::Response::new(()), false)?;
+                let mut body =
+                    reply.send_response(of_node(request.headers()).body(()).unwrap(), false)?;
                 body.send_data(r#"{"result":null,"version":1}"#.into(), true)
             });
         }

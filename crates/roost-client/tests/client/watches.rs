@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use http::Response;
 use roost_client::{Client, Protocol, Watch};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, success, write};
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, of_node, success, write};
 
 /// Well short of the time after which a connection is given up.
 const SOON: Duration = Duration::from_secs(3);
@@ -103,7 +102,8 @@ async fn a_watch_leaves_a_connection_that_has_frozen() {
             let mut connection = h2::server::handshake(socket).await.unwrap();
             let (request, mut reply) = connection.accept().await.unwrap().unwrap();
             version += u64::from(request.uri().path() != "/healthz");
-            let mut body = reply.send_response(Response::new(()), false).unwrap();
+            let mut body =
+                reply.send_response(of_node(request.headers()).body(()).unwrap(), false).unwrap();
             body.send_data(events(&[version]).into(), false).unwrap();
             assert!(connection.accept().now_or_never().is_none(), "this only flushes");
             frozen.push((connection, body));

@@ -10,6 +10,7 @@ mod call;
 mod closing;
 mod cors;
 mod door;
+mod echo;
 mod edge;
 mod events;
 mod greeted;

@@ -9,6 +9,7 @@ use hyper::body::Body;
 use roost_sdk::edge::EarlierSends;
 use serde_json::json as object;
 
+use super::echo::Echo;
 use super::head::{self, Head};
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
@@ -154,6 +155,7 @@ pub fn respond(
         true => EarlierSends::of_call(&head.method, is_keyed),
         false => EarlierSends::of_route(&head.method, is_keyed),
     };
+    let echo = Echo::asked_by(&head.headers).filter(|_| is_api);
     let mut exchange = Exchange {
         node,
         place,
@@ -182,6 +184,10 @@ pub fn respond(
             exchange.node.metrics.count_response(response.status.as_u16());
         }
         stamps::tell_time(&exchange.node, &mut response);
+        // A client that has had one echo expects them from every node behind that address.
+        if let Some(echo) = echo.filter(|_| exchange.node.map().wire_8_in_force()) {
+            echo.add_to(&mut response);
+        }
         reply::forbid_caching_by_default(&mut response);
         if let Some(origin) = origin {
             cors::allow(&origin, &mut response);
