@@ -105,7 +105,7 @@ pub enum Doubt {
 #[derive(Debug, thiserror::Error, Refusal)]
 pub enum AuditRefusal {
     #[error(
-        r#"the charges cannot be listed: {0}. Put that right. Or refund at the payment server all that the shop has charged since the export, and add --args '{{"accept": ["unlisted"]}}'"#
+        r#"the charges cannot be listed: {0}. Put that right. Or refund at the payment server all that the shop has charged since the time that the export's first line gives as `began`, and add --args '{{"accept": ["unlisted"]}}'"#
     )]
     Unlisted(String),
     #[error(
