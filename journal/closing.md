@@ -42,7 +42,7 @@ Only an ask leaves no trace at its sender. The wait for its acknowledgement is n
 
 - **Before `finish-upgrade`** 0.4.0 may take the answer and leave the row, so such a row counts for an hour. Any unacknowledged mail counts too, since 0.4.0 writes no row.
 - **Exports have no such rows.** The import finds each open ask in the file. Files of every release are then alike, and nothing waits for an answer that a lost metro had.
-- **Left:** an ask that 0.4.0 sent, and that is acknowledged but not answered. Only its receiver knows of it. Its callback is kept as failed work if it refuses.
+- An ask that 0.4.0 sent, and that is acknowledged but not answered, is known only to its receiver. [The last four losses](the-last-four-losses.md#asks-that-040-sent) closes that.
 
 ## Steps
 

@@ -23,6 +23,8 @@ A call in the right form is taken without asking until its gateway has once sent
 
 ## What cannot be told
 
+An [echo](the-last-four-losses.md#a-proxys-answer) has since closed the first of these.
+
 - A door that copies a call's exact form, and has answered every request of this client so far.
 - Behind a proxy that drops the header, or before `finish-upgrade`: a door that answers only routes' paths and passes `/v1/`.
 

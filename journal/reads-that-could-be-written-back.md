@@ -52,7 +52,7 @@ Most releases add a method and a field. So a method that the build lacks altoget
 We first compared whole arguments only with the newest build, and a test showed that a mended older build is itself the newest. Any build now counts, within the class, so a deploy that drops an argument and a field waits for `roost retire` too.
 
 **Still missed:** a member sent inside an argument of any JSON, and kept in one of those two ways. Both builds then have the same arguments.
-To count every such class would stop its reads after a forward deploy that merely drops a field, since the record does not say which build came last. It has `known_bug_` tests.
+To count every such class would stop its reads after a forward deploy that merely drops a field, since the record does not say which build came last. [Recording results](the-last-four-losses.md#answers-that-lack-a-member) later closed that.
 
 ## Entries beside a variant
 

@@ -13,7 +13,7 @@ Each rule had a generated test that caught its planted bugs. Then models that ha
 
 They also found that the TypeScript client followed a proxy's redirect, and then said `not_applied` of a write that had applied, and that 0.4.0's commands could get round the review of [outside keys](outside-keys.md). Both are fixed.
 
-A record of 270,486 calls beside 117 kills, 173 pauses, 182 clock steps, 82 partitions and 53 bad disks showed no lost write and no wrong answer. Its checker caught all 57 forgeries. A second record, of about 234,000 calls after the last fixes, also held. But a restore beside a payment server that cannot list has no passing run: with `unlisted` accepted, 60 orders were charged twice, and 23 when the lost charges were refunded from the export's end. To refund from its beginning was not tried to the end.
+A record of 270,486 calls beside 117 kills, 173 pauses, 182 clock steps, 82 partitions and 53 bad disks showed no lost write and no wrong answer. Its checker caught all 57 forgeries. A second record, of about 234,000 calls after the last fixes, also held. But a restore beside a payment server that cannot list has no passing run: with `unlisted` accepted, 60 orders were charged twice, and 23 when the lost charges were refunded from the export's end. To refund from its beginning [later passed](the-last-four-losses.md#a-payment-server-that-cannot-list).
 
 ## What to learn
 
