@@ -11,10 +11,10 @@ use roost_objects::{EffectTicket, backup};
 use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, Version};
-use roost_types::request::{Answer, Operation, Request, Response, Timing};
+use roost_types::request::{Operation, Request, Response};
 use roost_types::time::TimeOrder;
 pub use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
-use roost_types::wire::snapshot::{Delta, Origin};
+use roost_types::wire::snapshot::Delta;
 pub use roost_types::wire::{Address, PeerMessage, Priority};
 
 use crate::proof::VersionProof;
@@ -48,8 +48,6 @@ pub enum Input {
     Rest(ObjectKey),
     Unfollow(ObjectKey),
     Peer(NodeId, PeerMessage),
-    /// What came of an [`Output::PeerRead`].
-    PeerRead(Box<PeerRead>),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
     LinkDown(NodeId),
     Disk(DiskEvent),
@@ -90,8 +88,6 @@ pub enum Output {
     Broadcast(Box<Broadcast>),
     /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),
-    /// Only after [`Node::lend_reads`](crate::Node::lend_reads).
-    PeerRead(Box<PeerRead>),
     Disk(DiskTask),
     RunEffect(EffectRun),
 }
@@ -131,37 +127,4 @@ pub(crate) struct ServedCopy {
     pub moves: MoveNumber,
     pub rows: Arc<dyn Rows>,
     pub proof: VersionProof,
-}
-
-/// Another node's read of a busy shard, which the driver is to have a [`LocalReader`](crate::snapshot::LocalReader) try.
-pub struct PeerRead {
-    pub asker: PeerAsker,
-    pub request: Request,
-    /// With `None` the core answers it.
-    pub answer: Option<LocalAnswer>,
-}
-
-#[derive(Clone, Copy)]
-pub struct PeerAsker {
-    pub(crate) gateway: NodeId,
-    pub(crate) id: u64,
-    pub(crate) follows_owner: bool,
-}
-
-pub struct LocalAnswer {
-    pub(crate) answer: Answer,
-    pub(crate) origin: Origin,
-    pub(crate) timing: Timing,
-}
-
-impl From<LocalAnswer> for Response {
-    fn from(LocalAnswer { answer, origin, timing }: LocalAnswer) -> Self {
-        Self {
-            answer: Ok(answer),
-            failed_after_changes: false,
-            owner: origin.owner,
-            read_by: None,
-            timing,
-        }
-    }
 }

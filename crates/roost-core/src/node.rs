@@ -20,8 +20,8 @@ use crate::knobs::Knobs;
 use crate::outbox::Outbox;
 use crate::route::Router;
 use crate::runner::{AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, SharedRunner};
-use crate::snapshot::{KeeperJob, KeeperReport, Snapshots};
-use crate::turn::{FinishedTurn, Ticket, Turn};
+use crate::snapshot::{KeeperJob, KeeperReport, LentRead, Snapshots};
+use crate::turn::{FinishedTurn, Turn};
 use crate::unsynced::Unsynced;
 
 const OWN_RUNNER: RunnerId = RunnerId(0);
@@ -61,8 +61,6 @@ pub struct Node {
     snapshots: Snapshots,
     router: Router,
     unsynced: Unsynced,
-    /// Flips with each turn, so that neither owners nor read replicas starve the other.
-    snapshots_go_first: bool,
 }
 
 impl Node {
@@ -80,7 +78,6 @@ impl Node {
             runners,
             router: Router::new(&mut cx),
             unsynced: Unsynced::default(),
-            snapshots_go_first: false,
             out: Outbox::default(),
             cx,
         })
@@ -107,9 +104,18 @@ impl Node {
         self.snapshots.lends_keeper = true;
     }
 
-    /// For a driver with client threads: from now on it gets [`Output::PeerRead`]s.
-    pub fn lend_reads(&mut self) {
-        self.snapshots.lends_reads = true;
+    /// To be called whenever the node has given its outputs. Any [reader](crate::snapshot::LocalReader)
+    /// may have them, and each must come back.
+    pub fn take_lent_reads(&mut self) -> impl ExactSizeIterator<Item = Box<LentRead>> {
+        self.snapshots.lent.drain(..).map(Box::new)
+    }
+
+    /// As [`Self::handle`], for one that has come back.
+    pub fn on_lent_read(&mut self, now: Now, read: LentRead) {
+        let Self { cx, out, shards, snapshots, router, .. } = self;
+        cx.advance(now);
+        snapshots.on_lent_read(cx, out, (shards, router), read);
+        self.settle();
     }
 
     /// To be called after either kind of flush.
@@ -172,7 +178,6 @@ impl Node {
                     shards.on_message(cx, from, message);
                 }
             }
-            Input::PeerRead(read) => snapshots.on_peer_read(cx, out, *read),
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
@@ -245,44 +250,20 @@ impl Node {
         self.settle();
     }
 
+    /// Of the node's own runner, if it has one.
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
         self.cx.advance(now);
         self.serve_own_runner(now);
-        self.snapshots_go_first = !self.snapshots_go_first;
-        if self.snapshots_go_first {
-            self.next_snapshot_turn().or_else(|| self.next_owner_turn(now))
-        } else {
-            self.next_owner_turn(now).or_else(|| self.next_snapshot_turn())
-        }
-    }
-
-    fn next_owner_turn(&self, now: Now) -> Option<Turn> {
         self.own_runner.as_ref()?.lock().next_turn(now)
-    }
-
-    fn next_snapshot_turn(&mut self) -> Option<Turn> {
-        let Self { cx, out, shards, snapshots, router, .. } = self;
-        Some(Turn::on_copy(
-            snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot),
-        ))
     }
 
     /// A turn of a runner that the driver has taken is posted to that runner.
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
-        let Self { cx, out, runners, own_runner, snapshots, shards, router, .. } = self;
-        cx.advance(now);
-        match (turn.ticket, own_runner) {
-            (Ticket::Snapshot(ticket), _) => {
-                cx.counters.turns += 1;
-                snapshots.finish_turn(cx, out, (shards, router), ticket, *turn.result);
-            }
-            (Ticket::Watch(_), _) => unreachable!("the node runs no watch"),
-            (ticket @ Ticket::Owner(..), Some(runner)) => {
-                runner.lock().finish_turn(now, FinishedTurn { ticket, ..turn });
-            }
-            (ticket @ Ticket::Owner(runner, _), None) => {
-                runners.post(runner, OwnerMail::Turn(Box::new(FinishedTurn { ticket, ..turn })));
-            }
+        self.cx.advance(now);
+        let id = turn.runner().expect("watches and readers end their own turns");
+        match &self.own_runner {
+            Some(runner) => runner.lock().finish_turn(now, turn),
+            None => self.runners.post(id, OwnerMail::Turn(Box::new(turn))),
         }
     }
 

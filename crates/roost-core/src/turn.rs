@@ -15,8 +15,6 @@ use roost_types::time::Timestamp;
 use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
-use crate::snapshot::SnapshotTicket;
-
 pub struct Turn {
     ticket: Ticket,
     handler: Handler,
@@ -25,7 +23,11 @@ pub struct Turn {
 /// Who asked for a turn, and what they need to finish it.
 pub(crate) enum Ticket {
     Owner(RunnerId, OwnerTicket),
-    Snapshot(SnapshotTicket),
+    /// The numbers of a [reader](crate::snapshot::LocalReader) and of its run.
+    Snapshot {
+        reader: usize,
+        run: u64,
+    },
     /// The number of a [watch's](crate::watch) run.
     Watch(u64),
 }
@@ -113,7 +115,12 @@ impl FinishedTurn {
         matches!(self.ticket, Ticket::Watch(_))
     }
 
-    /// The runner that began it, unless the node did.
+    /// The number of the reader that began it, if one did.
+    pub fn reader(&self) -> Option<usize> {
+        if let Ticket::Snapshot { reader, .. } = self.ticket { Some(reader) } else { None }
+    }
+
+    /// The runner that began it, if one did.
     pub fn runner(&self) -> Option<RunnerId> {
         if let Ticket::Owner(runner, _) = self.ticket { Some(runner) } else { None }
     }
@@ -220,7 +227,7 @@ impl OpenTurn {
     #[inline]
     pub fn finish(self, HandlerResult(mut result): HandlerResult) -> FinishedTurn {
         // It is no answer, since another build has what this one lacks.
-        if let (Ticket::Snapshot(_) | Ticket::Watch(_), Ok(Err(Failure::NoSuchMethod))) =
+        if let (Ticket::Snapshot { .. } | Ticket::Watch(_), Ok(Err(Failure::NoSuchMethod))) =
             (&self.0, &*result)
         {
             *result = Err(Problem::OldBuild);

@@ -22,7 +22,7 @@
 //!
 //! | Threads | Modules | Work |
 //! |---|---|---|
-//! | Client | `front`, `exec::local_reads` | Connections, tokens, admission and most snapshot reads |
+//! | Client | `front`, `exec::local_reads` | Connections, tokens, admission and snapshot reads |
 //! | The driver | `driver`, `net`, `control` | Routing, followed shards, near links and every sync |
 //! | Far links | `net::link::far` | All other links, and handshakes with peers |
 //! | Shard | `exec::shard` | Led shards and their turns |

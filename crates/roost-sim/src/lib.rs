@@ -181,6 +181,7 @@ enum Event {
     Wake(NodeId),
     WakeShardThread(NodeId, usize),
     Written(NodeId),
+    WakeReader(NodeId),
     RunKeeperJob(NodeId),
     /// The node fetches the newest map.
     MapNews(NodeId),
@@ -336,6 +337,7 @@ impl Sim {
             }
             Event::Wake(id) => self.on_wake(id),
             Event::WakeShardThread(id, at) => self.on_shard_thread_due(id, at),
+            Event::WakeReader(id) => self.on_reader_due(id),
             Event::RunKeeperJob(id) => self.run_keeper_job(id),
             Event::Written(id) => self.finish_writing(id),
             Event::MapNews(id) => self.fetch_map(id),

@@ -1,4 +1,4 @@
-//! A node's client threads, which answer snapshot reads from what its core has published.
+//! A node's client threads, which share one reader here.
 //!
 //! They run at any moment between the core's steps, also while it is busy, and after a pause they run
 //! before it has looked at a clock.
@@ -6,57 +6,21 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_core::io::{Input, LocalAnswer, PeerRead};
-use roost_core::request::{Operation, Request};
-use roost_core::snapshot::{LocalMiss, LocalTry, RETRY_AFTER};
+use roost_core::io::Input;
+use roost_core::request::Operation;
+use roost_core::snapshot::ReaderOutput;
 
-use crate::Sim;
-use crate::flaws::Build;
 use crate::machine::Arrival;
+use crate::{Event, Sim};
 
 impl Sim {
-    /// Returns the arrival, unless it is a read that a client thread has answered.
+    /// Returns the arrival, unless it is for the reader.
     pub(crate) fn unless_read_locally(&mut self, id: NodeId, arrival: Arrival) -> Option<Arrival> {
-        if let Arrival::PeerRead(read, ahead_since) = arrival {
-            return self.read_for_peer(id, read, ahead_since);
+        let for_core = self.offer_to_reader(id, arrival);
+        if for_core.is_none() {
+            self.step_reader(id);
         }
-        let Arrival::Input(input) = &arrival else { return Some(arrival) };
-        let Input::Request(client, request) = &**input else { return Some(arrival) };
-        let ahead_since = self.process(id).and_then(|it| it.reads_ahead.remove(client));
-        let ahead_for = ahead_since.map(|since| self.now - since);
-        match self.read_locally(id, request, LocalTry { is_for_peer: false, ahead_for }) {
-            Some(Ok(response)) => {
-                self.tally.note("snapshot reads on client threads");
-                self.on_response(*client, response.into());
-            }
-            Some(Err(LocalMiss::Ahead)) => {
-                let since = ahead_since.unwrap_or(self.now);
-                self.process(id).expect("it has just read").reads_ahead.insert(*client, since);
-                self.deliver_after(RETRY_AFTER, id, arrival);
-            }
-            Some(Err(LocalMiss::ForCore)) | None => return Some(arrival),
-        }
-        None
-    }
-
-    fn read_for_peer(
-        &mut self,
-        id: NodeId,
-        mut read: Box<PeerRead>,
-        ahead_since: Option<Duration>,
-    ) -> Option<Arrival> {
-        let ahead_for = ahead_since.map(|since| self.now - since);
-        let tried = self.read_locally(id, &read.request, LocalTry { is_for_peer: true, ahead_for });
-        if let Some(Err(LocalMiss::Ahead)) = tried {
-            self.deliver_after(
-                RETRY_AFTER,
-                id,
-                Arrival::PeerRead(read, ahead_since.or(Some(self.now))),
-            );
-            return None;
-        }
-        read.answer = tried.and_then(Result::ok);
-        Some(Input::PeerRead(read).into())
+        for_core
     }
 
     /// For the reads that came while the node was paused, as far as no peer's packet came before them.
@@ -67,33 +31,76 @@ impl Sim {
         let mut has_packet = false;
         let rest = backlog.into_iter().filter_map(|arrival| {
             has_packet |= matches!(arrival, Arrival::Packet { .. });
-            if has_packet { Some(arrival) } else { self.unless_read_locally(id, arrival) }
+            if has_packet { Some(arrival) } else { self.offer_to_reader(id, arrival) }
         });
         let rest = rest.collect();
         self.process(id).expect("a read ends no process").inbox = rest;
+        self.step_reader(id);
     }
 
-    fn read_locally(
-        &mut self,
-        id: NodeId,
-        request: &Request,
-        this_try: LocalTry,
-    ) -> Option<Result<LocalAnswer, LocalMiss>> {
-        let Operation::SnapshotRead { call, .. } = &request.operation else { return None };
-        let is_kept_off = self.slow_methods.contains_key(&call.method)
-            || self.blocked_methods.get(&id) == Some(&&*call.method);
-        // A real thread leaves the rest of a long batch to the core.
-        if is_kept_off || self.dice.chance(self.hazards.held_batch) {
-            return None;
+    pub(crate) fn on_reader_due(&mut self, id: NodeId) {
+        let now = self.now;
+        if let Some(process) = self.process(id).filter(|it| it.reader_wake_planned == now) {
+            process.reader_wake_planned = Duration::MAX;
+            self.step_reader(id);
+        }
+    }
+
+    fn offer_to_reader(&mut self, id: NodeId, arrival: Arrival) -> Option<Arrival> {
+        let machine = &mut self.machines[id.0 as usize];
+        let Some(process) = &mut machine.process else { return Some(arrival) };
+        let now = machine.clock.read(self.now).instant;
+        match arrival {
+            Arrival::Read(read) => process.reader.add_lent(now, read),
+            Arrival::SlowTurn(turn) if turn.reader().is_some() => {
+                process.reader.finish_turn(now, *turn);
+            }
+            // The node's own reads go to the core first.
+            Arrival::Input(input)
+                if is_snapshot_read(&input)
+                    && !process.paused
+                    && !self.dice.chance(self.hazards.held_batch) =>
+            {
+                let Input::Request(client, request) = *input else { unreachable!("it is a read") };
+                process.reader.add(now, client, true, request);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn step_reader(&mut self, id: NodeId) {
+        let now = self.machines[id.0 as usize].clock.read(self.now);
+        let Some(process) = self.process(id).filter(|process| !process.paused) else { return };
+        process.reader.begin_batch(|| now);
+        while let Some(turn) = self.process(id).and_then(|it| it.reader.next_turn(now.instant)) {
+            if let Some(turn) = self.run_turn(id, turn) {
+                self.process(id).expect("it is running").reader.finish_turn(now.instant, turn);
+            }
         }
         let machine = &mut self.machines[id.0 as usize];
-        let process = machine.process.as_mut().filter(|process| !process.paused)?;
-        let moment = process.reader.begin_batch(|| machine.clock.read(self.now))?;
-        let build = Build { classes: &*process.classes, flaw: process.flaw };
-        let response = process.reader.answer(moment, request, this_try, |call, deployed| {
-            Some((deployed.unwrap_or(&build).invoke(call), Duration::ZERO))
-        });
-        process.reader.end_batch();
-        Some(response)
+        let process = machine.process.as_mut().expect("it is running");
+        let outputs = Vec::from_iter(process.reader.end_batch());
+        let due = process.reader.wake_at().map(|due| machine.clock.time_of(due).max(self.now));
+        if let Some(due) = due.filter(|&due| due < process.reader_wake_planned) {
+            process.reader_wake_planned = due;
+            self.events.plan(due, Event::WakeReader(id));
+        }
+        for output in outputs {
+            match output {
+                ReaderOutput::Respond(client, response) => {
+                    self.tally.note("snapshot reads on client threads");
+                    self.on_response(client, response);
+                }
+                ReaderOutput::ToCore(client, request) => {
+                    self.deliver(id, Input::Request(client, request).into());
+                }
+                ReaderOutput::GiveBack(read) => self.deliver(id, Arrival::EndedRead(read)),
+            }
+        }
     }
+}
+
+fn is_snapshot_read(input: &Input) -> bool {
+    matches!(input, Input::Request(_, it) if matches!(it.operation, Operation::SnapshotRead { .. }))
 }

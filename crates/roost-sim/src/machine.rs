@@ -9,10 +9,10 @@ use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId, ObjectKey};
-use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage, PeerRead};
+use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage};
 use roost_core::proof::VersionProof;
 use roost_core::runner::Report;
-use roost_core::snapshot::{KeeperJob, KeeperReport, LocalReader};
+use roost_core::snapshot::{KeeperJob, KeeperReport, LentRead, LocalReader};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Turn};
@@ -80,9 +80,9 @@ pub struct Process {
     pub copy_proofs: BTreeMap<ObjectKey, VersionProof>,
     /// The build that it started with.
     pub classes: Arc<dyn Classes>,
-    pub reader: LocalReader,
-    /// Those that the reader is to try again, each with when it was first found to be ahead.
-    pub reads_ahead: BTreeMap<ClientId, Duration>,
+    pub reader: LocalReader<ClientId>,
+    /// The earliest [`Event::WakeReader`] in the queue of events.
+    pub reader_wake_planned: Duration,
     pub flaw: Option<Flaw>,
     pub paused: bool,
     /// No clock has shown it a pause, so it may be wrong about its leases and the time.
@@ -116,8 +116,10 @@ pub enum Arrival {
     SlowTurn(Box<FinishedTurn>),
     Report(Box<Report>),
     Keeper(Box<KeeperReport>),
-    /// For a client thread, with when it was first found to be ahead.
-    PeerRead(Box<PeerRead>, Option<Duration>),
+    /// For the reader.
+    Read(Box<LentRead>),
+    /// From the reader.
+    EndedRead(Box<LentRead>),
     Watch(Box<WatchInput>),
 }
 
@@ -159,7 +161,8 @@ impl Process {
                     work.hand_offs += 2;
                     self.node.on_keeper_report(now, *report);
                 }
-                Arrival::PeerRead(..) => unreachable!("a client thread takes it first"),
+                Arrival::Read(_) => unreachable!("the reader takes it first"),
+                Arrival::EndedRead(read) => self.node.on_lent_read(now, *read),
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
@@ -255,13 +258,12 @@ impl Sim {
         });
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
         let runners = node.take_runners(self.shard_threads);
-        node.lend_reads();
         if !runners.is_empty() {
             node.lend_keeper();
         }
         self.time_errors.on_start(id, &node.context().clock);
         machine.process = Some(Process {
-            reader: LocalReader::new(node.snapshots().views().clone()),
+            reader: LocalReader::new(0, node.snapshots().views().clone()),
             node,
             shard_threads: runners.into_iter().map(ShardThread::new).collect(),
             keeper_job: None,
@@ -270,7 +272,7 @@ impl Sim {
             held_watch_mail: None,
             copy_proofs: BTreeMap::new(),
             classes,
-            reads_ahead: BTreeMap::new(),
+            reader_wake_planned: Duration::MAX,
             flaw: None,
             paused: false,
             missed_a_pause: false,
@@ -435,6 +437,7 @@ impl Sim {
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
+        let lent = Vec::from_iter(process.node.take_lent_reads());
         (self.steps, self.last_stepped) = (self.steps + 1, id);
         let (setting, is_checked) =
             (process.node.context().clock.setting(), !process.missed_a_pause);
@@ -444,6 +447,9 @@ impl Sim {
             self.assert_time_of(id);
         }
 
+        for read in lent {
+            self.deliver_after(took.unwrap_or_default() + us(20), id, Arrival::Read(read));
+        }
         if is_doomed {
             outputs.retain(|_| self.dice.bool());
             self.act_on(id, outputs);
@@ -501,9 +507,6 @@ impl Sim {
                 Output::Respond(client, response) => self.on_response(client, response),
                 Output::Broadcast(batch) => self.broadcasts.push((id, *batch)),
                 Output::Send(to, message) => messages.push((to, message)),
-                Output::PeerRead(read) => {
-                    self.deliver_after(us(20), id, Arrival::PeerRead(read, None))
-                }
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),
             }

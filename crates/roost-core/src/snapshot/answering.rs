@@ -1,25 +1,25 @@
 //! Where a snapshot read is answered: here, at the region's holder, at a follower, or at the owner.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use roost_raft::Shards;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::request::{
-    Answer, Location, Operation, Outcome, Problem, Request, Response, Timing,
-};
+use roost_types::request::{Location, Timing};
 use roost_types::wire::Address;
-use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
-use roost_types::{Code, Context, PreparedTurn, TurnResult};
+use roost_types::wire::snapshot::{RegionalAnswer, RegionalRead, SnapshotMessage};
+use roost_types::{Code, Context};
 
 use super::Snapshots;
 use super::freshness::Moment;
 use super::keeper::KeeperMail;
+use super::lent::{LentRead, ReadEnd};
 use super::members::Members;
 use super::published::AnsweredRead;
 use super::reads::{Read, Reader};
-use super::turns::{ServableState, SnapshotTicket, can_run};
-use crate::io::{LocalAnswer, Output, PeerAsker, PeerRead, Watch};
+use super::servable::{ServableState, can_run};
+use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
 
@@ -27,16 +27,15 @@ use crate::route::Router;
 const HOLDER_ADVANTAGE: Duration = Duration::from_millis(4);
 
 impl Snapshots {
-    /// The next read that needs a turn. Those before it are answered from the cache, held or
-    /// forwarded.
-    pub(super) fn next_read_turn(
+    /// Lends each read that is ready to a reader, holds it or forwards it.
+    pub(super) fn route_reads(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
-    ) -> Option<PreparedTurn<SnapshotTicket>> {
-        while let Some(read) = self.reads.ready.pop(cx.now.instant) {
+    ) {
+        while let Some(read) = self.reads.ready.pop_front() {
             let object = &read.question.object;
             let call = &read.question.call;
             let may_run = |it: &ServableState| {
@@ -45,14 +44,8 @@ impl Snapshots {
             let (state, holder) = self.find(cx, shards, router, &read);
             let location = state.as_ref().map(|state| state.origin.location);
             let unanswered = match state.filter(may_run) {
-                _ if self.turns.is_running(object) => Some(read),
                 Some(state) if state.version >= read.min_version => {
-                    let Some(answer) = self.turns.remembered(cx, &read.question, state.version)
-                    else {
-                        let asker = (read.reader, read.arrived);
-                        return Some(self.turns.start(cx, asker, read.question, state));
-                    };
-                    respond(cx, out, read.reader, answer, state.origin, Timing::default());
+                    self.lent.push(LentRead::new(read, Some((state, cx.now.wall))));
                     None
                 }
                 Some(state) if own_shard(shards, location).is_some() => {
@@ -83,7 +76,6 @@ impl Snapshots {
                 self.send_to_shard(cx, out, (shards, router), read, location);
             }
         }
-        None
     }
 
     /// The state that this node may serve, or else the holder to ask. Counts the read as demand, and
@@ -127,6 +119,7 @@ impl Snapshots {
     /// Counts the reads that client threads have answered since the last call.
     pub fn count_local_reads(&mut self, cx: &mut Context, shards: &Shards) {
         let answered = std::mem::take(&mut *self.views.answered.lock());
+        cx.counters.shed += self.views.shed.swap(0, Relaxed);
         self.regions.follow(&cx.map);
         for AnsweredRead { object, location, is_for_peer, was_ahead } in answered {
             cx.counters.snapshot_reads_local += u64::from(!is_for_peer);
@@ -139,8 +132,8 @@ impl Snapshots {
                     }
                 }
                 None => {
-                    let read =
-                        KeeperMail::Read { object, location: Some(location), is_regional: false };
+                    let (location, is_regional) = (Some(location), is_for_peer);
+                    let read = KeeperMail::Read { object, location, is_regional };
                     self.keeper.post(cx.now.instant, read);
                 }
             }
@@ -179,27 +172,33 @@ impl Snapshots {
         (is_nearer && (holder == cx.me || router.is_responsive(cx, holder))).then_some(holder)
     }
 
-    pub(super) fn on_regional_read(&mut self, cx: &Context, out: &mut Outbox, read: RegionalRead) {
+    pub(super) fn on_regional_read(&mut self, cx: &Context, read: RegionalRead) {
         let RegionalRead { gateway, id, object, call, caller, min_version, follows_owner } = read;
-        let is_lent = self.lends_reads && self.views.is_in_busy_shard(&object);
-        let request = Watch { object, call, caller }.into_read(min_version);
-        let read =
-            PeerRead { asker: PeerAsker { gateway, id, follows_owner }, request, answer: None };
-        match is_lent {
-            true => out.pass_on(std::iter::once(Output::PeerRead(read.into()))),
-            false => self.on_peer_read(cx, out, read),
-        }
+        let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
+        let read = Read::new(cx.now.instant, reader, question, min_version, follows_owner);
+        self.lent.push(LentRead::new(read, None));
     }
 
-    pub fn on_peer_read(&mut self, cx: &Context, out: &mut Outbox, read: PeerRead) {
-        let PeerAsker { gateway, id, follows_owner } = read.asker;
-        let Request { object, operation, caller, .. } = read.request;
-        if let Some(LocalAnswer { answer, origin, .. }) = read.answer {
-            tell_gateway(cx, out, gateway, id, RegionalAnswer::Answered(answer, origin));
-        } else if let Operation::SnapshotRead { call, min_version } = operation {
-            let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
-            let read = Read::new(cx.now.instant, reader, question, min_version, follows_owner);
-            self.reads.ready.push(read);
+    pub fn on_lent_read(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        (shards, router): (&Shards, &mut Router),
+        LentRead { read, end, .. }: LentRead,
+    ) {
+        match (end, read.reader) {
+            (ReadEnd::Missed, _) => self.reads.ready.push_back(read),
+            (ReadEnd::ForOwner(at), _) => self.send_to_shard(cx, out, (shards, router), read, at),
+            (ReadEnd::Answered(answer, origin, _), Reader::Gateway(gateway, id)) => {
+                tell_gateway(cx, out, gateway, id, RegionalAnswer::Answered(answer, origin));
+            }
+            (ReadEnd::Declined(_), Reader::Gateway(gateway, id)) => {
+                tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(None));
+            }
+            (end, Reader::Client(client)) => {
+                cx.counters.snapshot_reads_local += u64::from(matches!(end, ReadEnd::Answered(..)));
+                respond(cx, out, client, end);
+            }
         }
     }
 
@@ -216,7 +215,7 @@ impl Snapshots {
             (RegionalAnswer::Answered(answer, origin), Reader::Client(client)) => {
                 cx.counters.snapshot_reads_regional += 1;
                 router.learn(cx, &read.question.object, Some(origin.location));
-                out.respond(client, response(cx, answer, origin, Timing::default()));
+                respond(cx, out, client, ReadEnd::Answered(answer, origin, Timing::default()));
             }
             (RegionalAnswer::Answered(..), Reader::Gateway(..)) => {
                 unreachable!("only gateways ask")
@@ -259,34 +258,6 @@ impl Snapshots {
         let request = read.question.into_read(read.min_version);
         router.on_request_since(cx, out, shards, (client, read.arrived), request);
     }
-
-    pub(crate) fn finish_turn(
-        &mut self,
-        cx: &mut Context,
-        out: &mut Outbox,
-        (shards, router): (&Shards, &mut Router),
-        ticket: SnapshotTicket,
-        result: TurnResult,
-    ) {
-        let turn = self.turns.finish(ticket);
-        let took = cx.now.instant - turn.since;
-        let answer = result
-            .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
-        match (turn.asker, answer) {
-            (Some((reader, _)), Ok(answer)) => {
-                self.turns.remember(turn.question, turn.deploy, &answer);
-                let timing = Timing { turn: took, ..Timing::default() };
-                respond(cx, out, reader, answer, turn.origin, timing);
-            }
-            // The owner's build may be newer.
-            (Some((reader, arrived)), Err(Problem::OldBuild)) => {
-                let read = Read::new(arrived, reader, turn.question, turn.version, false);
-                self.send_to_shard(cx, out, (shards, router), read, Some(turn.origin.location));
-            }
-            (Some((reader, _)), Err(problem)) => decline(cx, out, reader, problem),
-            (None, _) => {}
-        }
-    }
 }
 
 /// The object's shard, if this node can read that itself.
@@ -294,41 +265,11 @@ fn own_shard(shards: &Shards, location: Option<Location>) -> Option<ShardId> {
     location.map(|at| at.shard).filter(|&shard| shards.applied(shard).is_some())
 }
 
-fn respond(
-    cx: &mut Context,
-    out: &mut Outbox,
-    reader: Reader,
-    answer: Answer,
-    origin: Origin,
-    timing: Timing,
-) {
-    match reader {
-        Reader::Client(client) => {
-            cx.counters.snapshot_reads_local += 1;
-            out.respond(client, response(cx, answer, origin, timing));
-        }
-        Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, out, gateway, id, RegionalAnswer::Answered(answer, origin))
-        }
-    }
-}
-
 /// A copy may name an owner in a site that this node's map does not have yet.
-fn response(cx: &Context, answer: Answer, origin: Origin, timing: Timing) -> Response {
-    let owner = origin.owner.filter(|&site| cx.map.has_site(site));
-    Response { answer: Ok(answer), failed_after_changes: false, owner, read_by: None, timing }
-}
-
-/// For a read whose handler did not begin, or did not finish.
-pub fn decline(cx: &Context, out: &mut Outbox, reader: Reader, problem: Problem) {
-    match reader {
-        Reader::Client(client) => {
-            let response = Response::failed(problem, Outcome::NotApplied);
-            out.respond(client, response);
-        }
-        Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(None))
-        }
+fn respond(cx: &Context, out: &mut Outbox, client: ClientId, end: ReadEnd) {
+    if let Some(mut response) = end.into_response() {
+        response.owner.take_if(|&mut site| !cx.map.has_site(site));
+        out.respond(client, response);
     }
 }
 

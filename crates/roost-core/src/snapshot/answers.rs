@@ -14,7 +14,7 @@ use crate::io::Watch;
 const MAX_BYTES: usize = 2 << 20;
 const OVERHEAD_BYTES: usize = 400;
 
-type QuestionRef<'a> = (&'a ObjectKey, &'a Call, &'a Caller);
+pub type QuestionRef<'a> = (&'a ObjectKey, &'a Call, &'a Caller);
 
 #[derive(Default)]
 pub struct AnswerCache {

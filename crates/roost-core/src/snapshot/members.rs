@@ -6,7 +6,7 @@
 //! A session that has just written is ahead of a follower until the next entry brings the commit. In a
 //! *busy* shard such a read waits for that, since a hot object's owner could not answer them all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roost_raft::Shards;
@@ -21,7 +21,6 @@ use roost_types::wire::snapshot::{SnapshotMessage, Stamp};
 use super::freshness::{Echo, next_renewal, own_proof, stamp_now};
 use super::published::PublishedViews;
 use super::reads::Read;
-use super::ready::ReadyReads;
 use crate::outbox::Outbox;
 
 /// Proofs are renewed for this long after a read.
@@ -125,7 +124,7 @@ impl Members {
         out: &mut Outbox,
         shards: &Shards,
         views: &PublishedViews,
-        ready: &mut ReadyReads,
+        ready: &mut VecDeque<Read>,
     ) {
         let now = cx.now.instant;
         self.warm.retain(|&shard, warm| {
@@ -137,7 +136,7 @@ impl Members {
                 views.on_advance();
             }
             if warm.held_until.take_if(|until| has_advanced || *until <= now).is_some() {
-                ready.release(std::mem::take(&mut warm.held));
+                ready.extend(warm.held.drain(..));
             }
             if !is_warm {
                 views.set_busy(shard, false);

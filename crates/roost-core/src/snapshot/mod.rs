@@ -6,8 +6,8 @@
 //! region. If neither can prove itself fresh the router takes it to the owner, so nothing here has
 //! to work for a read to succeed.
 //!
-//! Most reads never reach the core: the thread that got one answers it, by a [`LocalReader`], from the
-//! [`PublishedViews`].
+//! The core runs no handler. A [`LocalReader`] does, on the [`PublishedViews`], and most reads never
+//! leave the thread that got them.
 //!
 //! A leader's `publisher` sends each holder one stream of changes for each shard. Its ends are an
 //! `outflow` and an `inflow`, and a region's streams share packets in `bundles`. A holder's `feed`
@@ -26,6 +26,7 @@ mod inflow;
 mod keeper;
 mod keeper_port;
 mod leads;
+mod lent;
 mod local;
 mod members;
 mod outflow;
@@ -37,42 +38,39 @@ mod publisher;
 mod reads;
 mod ready;
 mod relief;
+mod servable;
 mod sharing;
 mod source;
 mod subscription;
 mod subscriptions;
-mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use roost_raft::{RunnerId, Shards};
 use roost_storage::RowsProof;
+use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
-use roost_types::request::{Delivery, Operation, Problem, Request};
+use roost_types::request::{Delivery, Operation, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::SnapshotMessage;
-use roost_types::{Context, PreparedTurn};
 
-use self::answering::decline;
 use self::bundles::Bundles;
 pub(crate) use self::freshness::FRESH_FOR;
-pub use self::freshness::Moment;
 use self::freshness::proof_ends;
 use self::keeper::{Keeper, KeeperMail, KeeperOutputs};
 pub use self::keeper::{KeeperJob, KeeperReport, SnapshotStats};
 use self::keeper_port::KeeperPort;
-pub use self::local::{Handled, LONGEST_AHEAD, LocalMiss, LocalReader, LocalTry, RETRY_AFTER};
+pub use self::lent::LentRead;
+pub use self::local::{LocalReader, ReaderOutput};
 use self::members::Members;
 use self::prompts::Prompts;
 pub use self::published::PublishedViews;
 use self::reads::{Read, Reader, Reads};
 use self::relief::OwnerRelief;
 use self::sharing::LastSeen;
-pub(crate) use self::turns::SnapshotTicket;
-use self::turns::Turns;
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -83,9 +81,8 @@ const JUST_ASKED: Duration = Duration::from_millis(600);
 pub struct Snapshots {
     views: Arc<PublishedViews>,
     reads: Reads,
-    /// Other nodes' reads of busy shards go to the driver's client threads first.
-    pub(crate) lends_reads: bool,
-    turns: Turns,
+    /// Until the driver takes them to a reader.
+    pub(crate) lent: Vec<LentRead>,
     members: Members,
     relief: OwnerRelief,
     regions: Regions,
@@ -107,11 +104,10 @@ impl Snapshots {
         Self {
             keeper: KeeperPort::new(Keeper::new(cx, views.clone())),
             lends_keeper: false,
-            lends_reads: false,
             keeper_job: None,
             views,
             reads: Reads::default(),
-            turns: Turns::default(),
+            lent: Vec::new(),
             members: Members::default(),
             relief: OwnerRelief::default(),
             regions: Regions::default(),
@@ -153,7 +149,7 @@ impl Snapshots {
         let follows_owner =
             self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
         let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
-        self.reads.ready.push(Read::new(now, reader, question, min_version, follows_owner));
+        self.reads.ready.push_back(Read::new(now, reader, question, min_version, follows_owner));
         None
     }
 
@@ -230,7 +226,7 @@ impl Snapshots {
             (_, SnapshotMessage::News { object, news }) => {
                 self.keeper.post(now, KeeperMail::News(object, news))
             }
-            (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, out, *read),
+            (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
             (_, SnapshotMessage::Answer { id, answer }) => {
                 self.on_holders_answer(cx, out, (shards, router), id, answer);
             }
@@ -287,17 +283,6 @@ impl Snapshots {
         }
     }
 
-    pub fn next_turn(
-        &mut self,
-        cx: &mut Context,
-        out: &mut Outbox,
-        shards: &Shards,
-        router: &mut Router,
-    ) -> Option<PreparedTurn<SnapshotTicket>> {
-        self.regions.follow(&cx.map);
-        self.next_read_turn(cx, out, shards, router)
-    }
-
     /// Does whatever is due.
     pub fn flush(
         &mut self,
@@ -308,19 +293,15 @@ impl Snapshots {
     ) {
         let now = cx.now.instant;
         self.regions.follow(&cx.map);
-        while let Some(reader) = self.turns.give_up(now) {
-            decline(cx, out, reader, Problem::Unavailable);
-        }
-        for read in self.reads.ready.take_late(now) {
-            cx.counters.shed += 1;
-            decline(cx, out, read.reader, Problem::Overloaded);
-        }
         self.reads.release_overdue(now);
         while let Some(read) = self.reads.take_unanswered(now) {
             self.send_to_shard(cx, out, (shards, router), read, None);
         }
         self.count_local_reads(cx, shards);
+        // Before, so that a shard's first read asks for its proof now, and after, for those that it held.
+        self.route_reads(cx, out, shards, router);
         self.members.flush(cx, out, shards, &self.views, &mut self.reads.ready);
+        self.route_reads(cx, out, shards, router);
         self.prompts.flush(now, shards, &mut self.keeper);
         for shard in router.take_newly_led() {
             self.keeper.post(now, KeeperMail::NewLeader(shard));
@@ -334,7 +315,6 @@ impl Snapshots {
     pub fn wake_at(&self, cx: &Context, shards: &Shards) -> Option<Instant> {
         let timers = [
             self.reads.wake_at(),
-            self.turns.wake_at(),
             self.members.wake_at(),
             self.prompts.wake_at(),
             self.bundles.wake_at(),

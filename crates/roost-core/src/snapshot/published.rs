@@ -4,8 +4,8 @@
 //! here. So if the core stops, what it has published ends within the promised two seconds. Nothing is
 //! locked under these locks, but a copy's slot under that of their table.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use roost_types::wire::snapshot::Origin;
 use roost_types::{Context, KnownDeploy};
 
 use super::freshness::{FRESH_FOR, Moment};
-use super::turns::ServableState;
+use super::servable::ServableState;
 use crate::proof::CopyProof;
 
 /// A hint that another has pushed out sends one read to the core, which gives it again.
@@ -42,6 +42,8 @@ pub struct PublishedViews {
     /// The reads that the core has yet to count as demand. They cannot pile up, since each needs a proof
     /// that the core renews.
     pub(super) answered: Mutex<Vec<AnsweredRead>>,
+    /// How many have been refused for their wait, and are yet to be counted.
+    pub(super) shed: AtomicU64,
     /// Those of the node's shards in which a read that is ahead should wait for the next entry.
     busy_shards: RwLock<Set<ShardId>>,
     advances: AtomicU32,
@@ -56,7 +58,7 @@ pub(super) struct AnsweredRead {
 
 impl PublishedViews {
     pub(super) fn new(cx: &Context, storage: &Storage) -> Self {
-        let (hints, copies, answered, busy_shards, advances) = Default::default();
+        let (hints, copies, answered, shed, busy_shards, advances) = Default::default();
         let (classes, clock) = (cx.classes.clone(), Mutex::new(cx.clock.reading()));
         let known_deploy = cx.known_deploy.clone();
         Self {
@@ -67,6 +69,7 @@ impl PublishedViews {
             hints,
             copies,
             answered,
+            shed,
             busy_shards,
             advances,
         }
@@ -133,12 +136,8 @@ impl PublishedViews {
         self.busy_shards.read().contains(&shard)
     }
 
-    pub(super) fn is_in_busy_shard(&self, object: &ObjectKey) -> bool {
-        self.hint(object).is_some_and(|shard| self.is_busy(shard))
-    }
-
     /// It changes whenever a busy shard's rows have advanced. Until then, reads that are ahead stay so.
-    pub fn advances(&self) -> u32 {
+    pub(super) fn advances(&self) -> u32 {
         self.advances.load(Relaxed)
     }
 

@@ -1,10 +1,10 @@
-//! Snapshot reads that wait: for their turn, for a copy to reach the version that they need, or for
-//! their region's holder.
+//! Snapshot reads that wait in the core: for a copy to reach the version that they need, or for their
+//! region's holder.
 //!
 //! A read that is ahead of a copy waits for it only if the update should come before the owner's
 //! answer could.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roost_types::Context;
@@ -14,7 +14,6 @@ use roost_types::time::{Instant, pop_due};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{RegionalRead, SnapshotMessage};
 
-use super::ready::ReadyReads;
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 
@@ -26,7 +25,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How much longer than that and the round trip it gives a holder.
 const HOLDER_SLACK: Duration = Duration::from_millis(20);
 /// A client's read that has waited this long for its turn is refused, as it would be by an owner.
-const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(1);
+pub const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Reader {
@@ -61,19 +60,21 @@ impl Read {
         Self { reader, question, min_version, follows_owner, wait_until, asked_follower, arrived }
     }
 
-    pub fn is_late(&self, now: Instant) -> bool {
+    /// When it is refused, if its turn has not begun.
+    pub fn late_at(&self) -> Instant {
         let longest = match self.reader {
             Reader::Client(_) => LONGEST_WAIT_FOR_TURN,
             // Its gateway has gone to the owner by then.
             Reader::Gateway(..) => LONGEST_WAIT + HOLDER_SLACK,
         };
-        now - self.arrived >= longest
+        self.arrived + longest
     }
 }
 
 #[derive(Default)]
 pub struct Reads {
-    pub ready: ReadyReads,
+    /// Until the next flush.
+    pub ready: VecDeque<Read>,
     held: Map<ObjectKey, Vec<Read>>,
     /// At least one for each held read.
     deadlines: BTreeSet<(Instant, ObjectKey)>,
@@ -112,7 +113,7 @@ impl Reads {
     }
 
     pub fn release(&mut self, object: &ObjectKey) {
-        self.ready.release(self.held.remove(object).unwrap_or_default());
+        self.ready.extend(self.held.remove(object).unwrap_or_default());
     }
 
     pub fn release_overdue(&mut self, now: Instant) {

@@ -16,7 +16,7 @@ use super::feed::{Feed, Offer};
 use super::freshness::{stamp_now, unless_paused};
 use super::inflow::Inflows;
 use super::published::{PublishedCopy, PublishedViews, ShownCopy};
-use super::turns::ServableState;
+use super::servable::ServableState;
 use crate::io::{Served, ServedCopy};
 use crate::outbox::Outbox;
 use crate::proof::{CopyProof, VersionProver};

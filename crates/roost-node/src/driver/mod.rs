@@ -18,7 +18,7 @@ use keeper_thread::KeeperThread;
 use load::LoadMeter;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
-use roost_core::io::{ClientId, Input, Output, PeerRead};
+use roost_core::io::{ClientId, Input, Output};
 use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
@@ -57,7 +57,6 @@ pub struct Driver {
     hold_ups: HoldUps,
     clients: HashMap<ClientId, Asker>,
     answers: Answers,
-    peer_reads: Vec<PeerRead>,
     next_client: u64,
     cadence: Cadence,
     /// This round ends no batch.
@@ -78,6 +77,8 @@ pub struct Driver {
 enum Pause {
     /// To run the node's own turns, starting with this one.
     Turns(Turn),
+    /// To answer snapshot reads, since the node has no client thread.
+    Reads,
     Stop,
 }
 
@@ -85,9 +86,6 @@ impl Driver {
     pub fn new(node: Front, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
         let runners = ShardThreads::runners_for(node.folder().settings.threads.shard());
         let runners = node.core.lock().take_runners(runners);
-        if node.client_threads.count() > 0 {
-            node.core.lock().lend_reads();
-        }
         Ok(Self {
             cadence: Cadence::new(runners.len()),
             shards: ShardThreads::start(&node.exec, runners)?,
@@ -101,7 +99,6 @@ impl Driver {
             hold_ups: HoldUps::default(),
             clients: HashMap::default(),
             answers: Answers::default(),
-            peer_reads: Vec::new(),
             next_client: 0,
             is_resting: false,
             has_request: false,
@@ -218,6 +215,7 @@ impl Driver {
                 core.handle(now, input);
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
+            Event::Read(read) => core.on_lent_read(now, *read),
             Event::Keeper(report) => core.on_keeper_report(now, *report),
             Event::ForLinks => self.links.take_events(),
             Event::Wake | Event::Stop => {}
@@ -252,7 +250,7 @@ impl Driver {
         }
     }
 
-    fn act_on_outputs(&mut self, now: Instant, core: &Node) {
+    fn act_on_outputs(&mut self, now: Instant, core: &mut Node) {
         self.disks.follow(&core.context().map);
         let config = || self.node.folder().config();
         self.disks.save_abandoned_writes(core.shards().abandoned_writes(), config);
@@ -267,7 +265,6 @@ impl Driver {
             trace::on_output(&output);
             match output {
                 Output::Send(peer, message) => self.links.send(now, peer, message),
-                Output::PeerRead(read) => self.peer_reads.push(*read),
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(poll, response) if poll.is_poll() => {
                     watches.push(WatchInput::Polled(poll, response.into()));
@@ -282,7 +279,7 @@ impl Driver {
                 Output::RunEffect(effect) => effects::run_effect(&self.node.control, effect),
             }
         }
-        self.node.exec.local_reads.add_from_peers(&self.node.exec, &mut self.peer_reads);
+        self.node.exec.local_reads.add_lent(&self.node.exec, core.take_lent_reads());
         self.answers.deliver(&self.node.client_threads);
         self.node.metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -43,16 +43,21 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
 
 impl Engine {
     fn run(&self, seat: Seat) {
-        let mut backlog = None;
+        let (exec, mut backlog) = (&self.node.exec, None);
+        let has_reader = self.node.client_threads.count() == 0;
         loop {
-            let batches = poll_fn(|cx| match self.driver.lock().as_mut() {
-                Some(driver) => driver.poll(cx),
-                None => Poll::Ready(Pause::Stop),
+            let batches = poll_fn(|cx| match self.driver.lock().as_mut().map(|it| it.poll(cx)) {
+                Some(Poll::Pending) if has_reader => {
+                    exec.local_reads.poll(exec, 0, cx).map(|()| Pause::Reads)
+                }
+                polled => polled.unwrap_or(Poll::Ready(Pause::Stop)),
             });
-            let Pause::Turns(first) = self.runtime.block_on(unconstrained(batches)) else {
-                return self.node.exec.turns.stop();
+            let keeps_seat = match self.runtime.block_on(unconstrained(batches)) {
+                Pause::Turns(first) => run_own_turns(&self.node, seat, first, &mut backlog),
+                Pause::Reads => exec.local_reads.answer_batch(exec, 0, seat),
+                Pause::Stop => return exec.turns.stop(),
             };
-            if !run_own_turns(&self.node, seat, first, &mut backlog) {
+            if !keeps_seat {
                 return;
             }
         }

@@ -9,7 +9,6 @@ pub(crate) mod in_cluster;
 mod local_reads;
 pub mod releases;
 pub(crate) mod shard;
-mod slow_reads;
 pub(crate) mod tenant;
 mod turn_start;
 pub(crate) mod turns;
@@ -41,7 +40,7 @@ pub(crate) struct ExecState {
     pub build: Arc<Build>,
     pub blocks: Blocks,
     pub turns: Turns,
-    pub local_reads: Arc<LocalReads>,
+    pub local_reads: LocalReads,
     pub tenant: Tenant,
     pub watch_mailbox: Arc<Mailbox>,
 }
@@ -55,16 +54,18 @@ impl Exec {
         blocks: Blocks,
         client_runtimes: Vec<Runtime>,
     ) -> io::Result<Self> {
-        Ok(Self::new(ExecState {
+        let node = Self::new(ExecState {
             hub: hub.clone(),
             releases,
             build,
             blocks,
             turns: Turns::default(),
-            local_reads: LocalReads::start(client_runtimes)?,
+            local_reads: LocalReads::new(&hub.views, client_runtimes.len()),
             tenant: Tenant::default(),
             watch_mailbox: Arc::default(),
-        }))
+        });
+        LocalReads::start(&node, client_runtimes)?;
+        Ok(node)
     }
 
     /// What is compiled in.
@@ -72,14 +73,11 @@ impl Exec {
         &self.releases.compiled
     }
 
-    /// As [`Hub::request`], but a client thread answers a snapshot read itself if it can. All that
-    /// such a thread sends has been authorised, so callers may share answers there.
+    /// As [`Hub::request`], but a snapshot read goes to a reader first.
     pub(crate) fn call(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (asker, response) = Asker::on_this_thread();
-        match (this_thread(), &request.operation) {
-            (Some(thread), Operation::SnapshotRead { .. }) => {
-                self.local_reads.add(thread, self, request, asker)
-            }
+        match request.operation {
+            Operation::SnapshotRead { .. } => self.local_reads.add(this_thread(), request, asker),
             _ => self.hand_to_core(request, asker),
         }
         response

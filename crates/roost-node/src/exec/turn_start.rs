@@ -52,7 +52,7 @@ pub fn run_handler(node: &Exec, handler: &Handler) -> HandlerEnd {
 /// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.
 /// Any other failure is left whole if it is awaited, since it is then the app's own answer.
 #[inline]
-pub fn run_method(
+fn run_method(
     node: &Exec,
     work: &MethodCall<'_>,
     is_awaited: bool,

@@ -34,9 +34,9 @@ use crate::exec::releases::Tenant;
 use crate::exec::turn_start::{HandlerEnd, reason_to_block, run_after_wait, run_handler};
 use crate::hub::inbox::Event;
 
-pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
+const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that runs or blocks for this long is counted and logged.
-pub const SLOW: Duration = Duration::from_millis(10);
+const SLOW: Duration = Duration::from_millis(10);
 /// One that has yet to end counts after this, since nobody can tell how long it has waited for a core.
 const SURELY_SLOW: Duration = Duration::from_millis(200);
 /// A tick that took longer shows that the process stood still, which is no handler's fault.
@@ -337,10 +337,6 @@ impl Turns {
         self.watchdog.notify_one();
     }
 
-    pub fn is_set_aside(&self, method: Method) -> bool {
-        self.state.lock().aside.get(&method).is_some_and(Aside::is_in_force)
-    }
-
     pub fn slow_methods(&self) -> Vec<SlowMethod> {
         let state = self.state.lock();
         let mut by_name = HashMap::<_, SlowMethod>::default();
@@ -419,9 +415,10 @@ impl Slow {
 
 /// Ends a turn that did not end on the thread that began it.
 fn hand_back(node: &Exec, turn: FinishedTurn) {
-    match turn.is_for_watch() {
-        true => node.watch_mailbox.push(WatchInput::Finished(turn.into())),
-        false => node.inbox.push(Event::Turn(turn)),
+    match turn.reader() {
+        Some(reader) => node.local_reads.hand_back(reader, turn),
+        None if turn.is_for_watch() => node.watch_mailbox.push(WatchInput::Finished(turn.into())),
+        None => node.inbox.push(Event::Turn(turn)),
     }
 }
 
@@ -458,7 +455,7 @@ fn method_of(node: &Exec, turn: &Turn) -> Option<Method> {
     method_named(node.app(), deployed, turn.object(), &turn.call().method)
 }
 
-pub fn method_named(
+fn method_named(
     compiled_in: &dyn Classes,
     deployed: Option<&dyn Classes>,
     object: &ObjectKey,

@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::{Condvar, Mutex};
 use roost_core::io::Input;
 use roost_core::request::Request;
-use roost_core::snapshot::KeeperReport;
+use roost_core::snapshot::{KeeperReport, LentRead};
 use roost_core::turn::FinishedTurn;
 
 use crate::hub::client_threads::{Asker, PerThread};
@@ -15,6 +15,7 @@ pub enum Event {
     Request(Request, Asker),
     /// From a thread other than the driver's.
     Turn(FinishedTurn),
+    Read(Box<LentRead>),
     Keeper(Box<KeeperReport>),
     /// Something has been left for the links.
     ForLinks,
