@@ -54,7 +54,7 @@ impl Chat {
         Events::default()
     }
 
-    #[roost(user = user, transient)]
+    #[roost(user = user, transient, priority = low)]
     pub fn types(&self, turn: &mut Turn<Self>, user: String) {
         turn.broadcast(Self::CALL.typing(), &user);
     }

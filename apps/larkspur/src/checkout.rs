@@ -101,7 +101,7 @@ impl Checkout {
     /// Buys seats that the buyer holds, once the sale's queue has admitted them. `card` is a token
     /// from the payment server; a server may leave it out to give the seats away. A payment that
     /// takes over `pay_within_ms`, two minutes at most, is refunded.
-    #[roost(owner)]
+    #[roost(owner, priority = high)]
     pub fn start(
         &mut self,
         turn: &mut Turn<Self>,
@@ -156,7 +156,7 @@ impl Checkout {
     }
 
     /// Null until the order is started. Watch it to follow the purchase.
-    #[roost(owner)]
+    #[roost(owner, priority = high)]
     pub fn status(&self) -> Option<Stage> {
         self.stage.get().map(|phase| phase.shown(|| self.found_hall_closed.get()))
     }

@@ -129,6 +129,17 @@ pub struct MethodInfo {
     /// How long an idempotency key is remembered.
     pub key_lifetime: Duration,
     pub kind: MethodKind,
+    pub priority: Priority,
+}
+
+/// Which calls a node serves first when it cannot serve them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    Low,
+    #[default]
+    Normal,
+    High,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

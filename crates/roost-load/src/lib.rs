@@ -14,10 +14,5 @@ mod window;
 
 pub use limit::AdaptiveLimit;
 pub use retries::RetryBudget;
-pub use shedder::{Shedder, is_late};
+pub use shedder::{DoorShedder, SHORT_WAIT, Shedder, is_late};
 pub use window::Window;
-
-use std::time::Duration;
-
-/// A shedder and a limit stand down once they have had no sign of overload for this long.
-const CALM_AFTER: Duration = Duration::from_secs(1);

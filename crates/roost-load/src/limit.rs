@@ -6,8 +6,8 @@
 use std::ops::Sub;
 use std::time::Duration;
 
-use crate::CALM_AFTER;
-
+/// It stands down once nothing has been refused for this long.
+const CALM_AFTER: Duration = Duration::from_secs(1);
 const CREDIT_PER_ACCEPTED: f64 = 1.1;
 /// Earned whatever the receiver does.
 const CREDIT_PER_SECOND: f64 = 200.0;

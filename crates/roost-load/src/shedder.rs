@@ -7,22 +7,28 @@
 use std::ops::Sub;
 use std::time::Duration;
 
-use crate::CALM_AFTER;
-
 /// A request that has waited longer is late. Queues of this depth still fill whole batches.
 const TARGET: Duration = Duration::from_millis(100);
 /// A queue stands once every request has been late for this long. Catching up after a failover is
 /// quicker.
 const INTERVAL: Duration = Duration::from_millis(500);
 
+/// What a queue is cut back to where refusing is cheap.
+pub const SHORT_WAIT: Duration = Duration::from_millis(20);
+
 /// Whether a request that has waited so long is refused, once its queue stands.
 pub fn is_late(delay: Duration) -> bool {
     delay > TARGET
 }
 
-/// Watches one queue.
-pub struct Shedder<T>(Option<Lateness<T>>);
+/// Watches one queue. It stands down once it has had no late request for `CALM_MS`.
+pub struct Shedder<T, const CALM_MS: u64 = 1000>(Option<Lateness<T>>);
 
+/// For a queue that is cut back to a [`SHORT_WAIT`]. Any hiccup is longer than that, so it stands down
+/// before the next one is likely.
+pub type DoorShedder<T> = Shedder<T, 250>;
+
+#[derive(Clone, Copy)]
 struct Lateness<T> {
     since: T,
     last: T,
@@ -30,29 +36,49 @@ struct Lateness<T> {
     is_standing: bool,
 }
 
-impl<T> Default for Shedder<T> {
+impl<T, const CALM_MS: u64> Default for Shedder<T, CALM_MS> {
     fn default() -> Self {
         Self(None)
     }
 }
 
-impl<T: Copy + Sub<Output = Duration>> Shedder<T> {
+impl<T: Copy + Sub<Output = Duration>, const CALM_MS: u64> Shedder<T, CALM_MS> {
     /// Whether to refuse the request at the head of the queue, which has waited for `delay`.
     pub fn sheds(&mut self, now: T, delay: Duration) -> bool {
-        self.0.take_if(|lateness| now - lateness.last >= CALM_AFTER);
-        if !is_late(delay) {
+        self.sheds_beyond(now, delay, TARGET)
+    }
+
+    /// The same for a request that may wait for `allowed`, even in a standing queue.
+    pub fn sheds_beyond(&mut self, now: T, delay: Duration, allowed: Duration) -> bool {
+        self.0 = self.lateness(now);
+        if is_late(delay) {
+            let Lateness { since, is_standing, .. } =
+                self.0.unwrap_or(Lateness { since: now, last: now, is_standing: false });
+            let is_standing = is_standing || now - since >= INTERVAL;
+            self.0 = Some(Lateness { since, last: now, is_standing });
+        } else {
             self.on_empty();
-            return false;
         }
-        let lateness = self.0.get_or_insert(Lateness { since: now, last: now, is_standing: false });
-        lateness.last = now;
-        lateness.is_standing |= now - lateness.since >= INTERVAL;
-        lateness.is_standing
+        let standing = self.0.as_mut().filter(|it| it.is_standing && delay > allowed);
+        standing.map(|lateness| lateness.last = now).is_some()
+    }
+
+    pub fn is_standing(&self, now: T) -> bool {
+        self.lateness(now).is_some_and(|it| it.is_standing)
     }
 
     /// Whether its requests are late, or it has lately refused some.
     pub fn is_late(&self, now: T) -> bool {
-        self.0.as_ref().is_some_and(|lateness| now - lateness.last < CALM_AFTER)
+        self.lateness(now).is_some()
+    }
+
+    /// For how long it [has been late](Self::is_late).
+    pub fn late_for(&self, now: T) -> Option<Duration> {
+        self.lateness(now).map(|it| now - it.since)
+    }
+
+    fn lateness(&self, now: T) -> Option<Lateness<T>> {
+        self.0.filter(|it| now - it.last < Duration::from_millis(CALM_MS))
     }
 
     /// The queue has run dry, so whatever made its requests late was not their own number.
@@ -71,7 +97,7 @@ mod tests {
 
     /// The times at which it sheds, of requests every 100 ms with these delays.
     fn shed_at(delays_ms: &[u64]) -> Vec<u64> {
-        let mut shedder = Shedder::default();
+        let mut shedder = Shedder::<_>::default();
         let requests = (0..).step_by(100).zip(delays_ms);
         requests.filter(|&(at, &delay)| shedder.sheds(ms(at), ms(delay))).map(|it| it.0).collect()
     }
@@ -93,7 +119,7 @@ mod tests {
 
     #[test]
     fn late_requests_with_an_empty_queue_between_them_are_served() {
-        let mut shedder = Shedder::default();
+        let mut shedder = Shedder::<_>::default();
         for at in (0..3000).step_by(300) {
             assert!(!shedder.sheds(ms(at), ms(300)));
             shedder.on_empty();

@@ -14,6 +14,7 @@ pub struct MethodOptions {
     pub migrate: bool,
     audience: Audience,
     key_lifetime: Option<Expr>,
+    priority: Option<TokenStream>,
     transient: bool,
     on_leave: Option<Ident>,
 }
@@ -46,6 +47,17 @@ impl MethodOptions {
             }
             "transient" => self.transient = true,
             "on_leave" => self.on_leave = Some(option.value()?.parse()?),
+            "priority" => {
+                let name: Ident = option.value()?.parse()?;
+                self.priority = Some(match name.to_string().as_str() {
+                    "low" => quote!(Low),
+                    "normal" => quote!(Normal),
+                    "high" => quote!(High),
+                    _ => {
+                        return Err(Error::new_spanned(name, "expected `low`, `normal` or `high`"));
+                    }
+                });
+            }
             "key_lifetime" => self.key_lifetime = Some(option.value()?.parse()?),
             "internal" | "users" | "owner" | "user" if self.audience != Audience::Servers => {
                 return Err(option.error("choose one of `users`, `user`, `owner` and `internal`"));
@@ -55,8 +67,8 @@ impl MethodOptions {
             "owner" => self.audience = Audience::Owner,
             "user" => self.audience = Audience::UserNamedBy(option.value()?.parse()?),
             _ => {
-                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime`, `transient`, \
-                             `on_leave` or `migrate`";
+                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime`, `priority`, \
+                             `transient`, `on_leave` or `migrate`";
                 return Err(option.error(format!("expected {known}")));
             }
         }
@@ -203,6 +215,7 @@ impl Method {
             Some(span) => quote!(#span),
             None => quote!(glue::DEFAULT_KEY_LIFETIME),
         };
+        let priority = self.options.priority.clone().unwrap_or_else(|| quote!(Normal));
         let audience = match &self.options.audience {
             Audience::Internal => quote!(Internal),
             Audience::Servers => quote!(Servers),
@@ -242,6 +255,7 @@ impl Method {
                 doc: #doc,
                 read_only: #read_only,
                 kind: #kind,
+                priority: ::roost_sdk::Priority::#priority,
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 signature: #signature,

@@ -9,6 +9,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use http::uri::Authority;
+use roost_sdk::Priority;
 use roost_sdk::glue::{DEFAULT_KEY_LIFETIME, FieldType};
 use roost_sdk::guest::{
     DEFAULT_EFFECT_TIMEOUT, DEFAULT_MAX_ATTEMPTS, Declared, VALID_TIMEOUT, is_valid_timeout,
@@ -86,6 +87,8 @@ pub struct Method {
     pub read_only: bool,
     #[serde(default)]
     pub allow: Allow,
+    #[serde(default)]
+    pub priority: Priority,
     #[serde(default, deserialize_with = "limit")]
     key_lifetime_ms: Option<Limit<u64>>,
     pub args: Type,
@@ -146,6 +149,8 @@ pub struct Route {
     pub path: String,
     #[serde(default)]
     pub allow: RouteAllow,
+    #[serde(default)]
+    pub priority: Priority,
     pub body: Option<Type>,
     pub returns: Option<Type>,
     #[serde(default)]

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::runtime::{Access, Ending, Invocation, MethodKind};
+use crate::runtime::{Access, Ending, Invocation, MethodKind, Priority};
 use crate::shape::{Carried, OptionTrial, Shape, shape_of_result};
 use crate::state::{Draft, FieldType};
 use crate::{Caller, Failure, awaited, limits, lossless, outcome};
@@ -70,6 +70,7 @@ pub struct MethodDefinition {
     pub key_lifetime: Duration,
     pub audience: Audience,
     pub kind: MethodKind,
+    pub priority: Priority,
     /// `None` for an internal method.
     pub signature: Option<Signature>,
     /// The JSON schema of an internal method's result. Rust's types need none, and a callback shows theirs.

@@ -49,7 +49,7 @@ pub use roost_api::{decimal, fingerprint, unordered};
 #[doc(inline)]
 pub use roost_api::{failed, limits, runtime};
 pub use roost_macros::{Refusal, State, class, data};
-pub use runtime::{Caller, Failure, Timestamp};
+pub use runtime::{Caller, Failure, Priority, Timestamp};
 pub use schemars;
 pub use secrets::{Hidden as HiddenSecrets, NoSecret, Secrets, secret};
 pub use serde;

@@ -42,6 +42,8 @@ export interface MethodOptions<M extends Members, Code extends string> {
    * the id, and `{ user }` the one named by that argument. `internal` admits no request at all.
    */
   allow?: "servers" | "users" | "owner" | "internal" | { user: NoInfer<StringNames<M>> };
+  /** Which calls a node serves first when it cannot serve them all. */
+  priority?: "low" | "normal" | "high";
   /** The codes that it may refuse with, for its callers' types. Any other then fails the turn. */
   refusals?: readonly Code[];
   /** How long an idempotency key is remembered: 15 minutes by default, and for ever with `Infinity`. */

@@ -62,6 +62,8 @@ export interface RouteOptions<Path, Body> {
   path: Path;
   /** Only servers, by default. */
   allow?: "servers" | "users" | "anyone";
+  /** Which requests a node serves first when it cannot serve them all. Its calls of objects inherit it. */
+  priority?: "low" | "normal" | "high";
   body?: Body;
   /** The type of its JSON response, for `openapi.json`. Nothing checks it. */
   returns?: Type;

@@ -110,6 +110,7 @@ impl Cores {
             trace: None,
             sent: None,
             client_stamp: None,
+            rank: roost_core::request::Rank::New,
         };
         self.inputs.push((NodeId(0), Input::Request(ClientId(0), request)));
         loop {

@@ -67,6 +67,7 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
         read_only: method.read_only,
         key_lifetime: method.key_lifetime(),
         audience: audience(method),
+        priority: method.priority,
         kind: match program.description.on_leave(method).expect("it was validated") {
             Some(on_leave) => MethodKind::Join { on_leave },
             None if method.event.is_some() => MethodKind::Topic,

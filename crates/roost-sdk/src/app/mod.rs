@@ -69,6 +69,7 @@ impl App {
                 _ => method.audience.access(),
             },
             kind: method.kind,
+            priority: method.priority,
             key_lifetime: method.key_lifetime.min(limits::KEY_LIFETIME),
         });
         let ClassDefinition { schema, expire_after, .. } = definition;
@@ -290,6 +291,10 @@ impl App {
     /// The method and pattern of the route that matches, such as `GET /sales/{sale}`.
     pub fn route_name(&self, method: &http::Method, path: &str) -> Option<&str> {
         self.router.name(method, path)
+    }
+
+    pub fn route_priority(&self, method: &http::Method, path: &str) -> Option<crate::Priority> {
+        self.router.priority(method, path)
     }
 
     /// Whether [`serve`](Self::serve) would run a handler for this caller.

@@ -18,7 +18,7 @@ use super::calls::RequestCalls;
 use super::guard::WriteGuard;
 use super::{Edge, Objects, Problem, Response};
 use crate::class::{SchemaFn, schema_of};
-use crate::{Caller, Failure};
+use crate::{Caller, Failure, Priority};
 
 const RESERVED_PREFIXES: [&str; 4] = ["v1", "healthz", "metrics", "console"];
 
@@ -27,6 +27,7 @@ pub struct Route {
     pub(crate) method: Method,
     pub(crate) path: &'static str,
     pub(crate) audience: Audience,
+    priority: Priority,
     pub(crate) doc: &'static str,
     pub(crate) body: Option<SchemaFn>,
     pub(crate) result: Option<SchemaFn>,
@@ -53,7 +54,8 @@ impl Audience {
 
 impl Route {
     pub fn new(method: Method, path: &'static str) -> Self {
-        Self { method, path, audience: Audience::Servers, doc: "", body: None, result: None }
+        let (audience, priority) = (Audience::Servers, Priority::Normal);
+        Self { method, path, audience, priority, doc: "", body: None, result: None }
     }
 
     pub fn get(path: &'static str) -> Self {
@@ -72,6 +74,11 @@ impl Route {
     /// Admits anyone, with a token or without.
     pub fn public(self) -> Self {
         Self { audience: Audience::Anyone, ..self }
+    }
+
+    /// Says how soon its requests are refused when a node has too many. Its calls of objects inherit it.
+    pub fn priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
     }
 
     /// Describes the route in `openapi.json`.
@@ -106,8 +113,8 @@ pub(crate) struct Router {
     pub routes: Vec<Route>,
 }
 
-/// The last is the route's name.
-type Entry = (Audience, Arc<Handler>, String);
+/// The text is the route's name.
+type Entry = (Audience, Arc<Handler>, String, Priority);
 type Paths = matchit::Router<Entry>;
 type Match<'router, 'path> = matchit::Match<'router, 'path, &'router Entry>;
 
@@ -117,6 +124,7 @@ impl Router {
         F: Future<Output = Result<Response, Problem>> + Send + 'static,
     {
         let (method, path, audience) = (route.method.clone(), route.path, route.audience);
+        let priority = route.priority;
         self.routes.push(route);
         let prefix = path.strip_prefix('/').and_then(|rest| rest.split('/').next());
         assert!(
@@ -127,7 +135,7 @@ impl Router {
         let name = format!("{method} {path}");
         self.names.insert(name.clone());
         let inserted =
-            self.paths.entry(method).or_default().insert(path, (audience, handler, name));
+            self.paths.entry(method).or_default().insert(path, (audience, handler, name, priority));
         inserted.unwrap_or_else(|error| panic!("the route `{path}` cannot be added: {error}"));
     }
 
@@ -163,6 +171,10 @@ impl Router {
         self.route(method, path).map(|matched| matched.value.2.as_str())
     }
 
+    pub fn priority(&self, method: &Method, path: &str) -> Option<Priority> {
+        self.route(method, path).map(|matched| matched.value.3)
+    }
+
     pub fn admits(&self, method: &Method, path: &str, caller: Option<&Caller>) -> bool {
         self.route(method, path).is_some_and(|matched| matched.value.0.admit(caller).is_ok())
     }
@@ -191,7 +203,7 @@ impl Router {
     fn find(&self, mut edge: Edge) -> Result<(Arc<Handler>, Edge), Problem> {
         let matched = self.route(edge.request.method(), edge.request.uri().path());
         let matched = matched.expect("a request with no route has been refused");
-        let (audience, handler, _) = matched.value;
+        let (audience, handler, ..) = matched.value;
         audience.admit(edge.caller.as_ref())?;
         for (name, encoded) in matched.params.iter() {
             let value = percent_decode_str(encoded).decode_utf8();

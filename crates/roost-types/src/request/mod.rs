@@ -41,6 +41,21 @@ pub struct Request {
     /// For its gateway too. A backup has the write after all that its client had been told by then.
     #[serde(skip)]
     pub client_stamp: Option<Timestamp>,
+    /// For its gateway too.
+    #[serde(skip)]
+    pub rank: Rank,
+}
+
+/// The order in which a gateway serves calls when it cannot serve them all, from the last to the first.
+/// It follows from the method's priority, and from whether the caller's work is under way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Rank {
+    Low,
+    #[default]
+    New,
+    UnderWay,
+    High,
+    HighUnderWay,
 }
 
 impl Request {
@@ -55,6 +70,7 @@ impl Request {
             trace: None,
             sent: None,
             client_stamp: None,
+            rank: Rank::New,
         }
     }
 

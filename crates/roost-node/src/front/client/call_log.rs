@@ -60,9 +60,13 @@ impl CallName {
         if let Some(trace) = &request.trace {
             return Self::Traced(Box::new((**trace, request.object.clone(), method.cloned())));
         }
+        Self::plain(request.object.class(), method.map_or("", |it| it))
+    }
+
+    pub fn plain(class: &str, method: &str) -> Self {
         let mut name = [0; _];
         let mut room = &mut name[..];
-        for part in [request.object.class(), ".", method.map_or("", |it| it)] {
+        for part in [class, ".", method] {
             _ = room.write(part.as_bytes());
         }
         Self::Plain(name)
@@ -88,8 +92,8 @@ impl CallLog {
         }
     }
 
-    pub fn on_refused(&self, request: &Request, problem: &Problem) {
-        self.write(&CallName::of(request), Some(problem), Duration::ZERO, Timing::default());
+    pub fn on_refused(&self, name: &CallName, problem: &Problem) {
+        self.write(name, Some(problem), Duration::ZERO, Timing::default());
     }
 
     fn write(

@@ -64,8 +64,8 @@ struct Activity {
     /// The [`Instant`] at which it is closed unless busy.
     expires: AtomicU64,
     closed: Notify,
-    /// Its intake has a standing queue, in which the calls now being parsed waited too long.
-    is_late: AtomicBool,
+    /// The microseconds for which the calls now being parsed waited in its intake, if that stands.
+    standing_wait: AtomicU64,
     /// By [`Offered`]. They are apart so that a watch which is read excuses no unread answer.
     offers: [Offers; 2],
     /// Its socket takes no more for now. The kernel then knows better whether the client reads.
@@ -166,7 +166,7 @@ impl Connections {
             streams: 0.into(),
             expires,
             closed: Notify::new(),
-            is_late: false.into(),
+            standing_wait: 0.into(),
             offers: Default::default(),
             is_full: false.into(),
             pace: Pace::default(),
@@ -336,12 +336,12 @@ impl Place {
         pace.is_stalled(now, self.socket().filter(|_| is_full.load(Relaxed)))
     }
 
-    pub fn is_late(&self) -> bool {
-        self.0.activity.is_late.load(Relaxed)
+    pub fn standing_wait(&self) -> Duration {
+        Duration::from_micros(self.0.activity.standing_wait.load(Relaxed))
     }
 
-    pub fn set_late(&self, is_late: bool) {
-        self.0.activity.is_late.store(is_late, Relaxed);
+    pub fn set_standing_wait(&self, wait: Duration) {
+        self.0.activity.standing_wait.store(wait.as_micros() as u64, Relaxed);
     }
 
     /// Ends the connection, whatever it is owed.

@@ -23,7 +23,6 @@ use roost_config::NodeFolder;
 use self::gate::Gate;
 use self::time::CoreTime;
 use crate::hub::budget::Budget;
-use crate::hub::client_threads::PerThread;
 
 const MAX_CALLS: usize = 50_000;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
@@ -36,8 +35,7 @@ pub struct Clients {
     pub time: CoreTime,
     /// Calls that wait for their answer.
     pub calls: InFlight,
-    /// Each thread has a run queue of its own to judge by.
-    pub admission: PerThread<admission::Admission>,
+    pub admission: admission::Admission,
     pub log: call_log::CallLog,
     /// Bytes that flooded connections have read and not yet parsed.
     pub read_ahead: Budget,
@@ -57,7 +55,7 @@ impl Clients {
             gate: Gate::default(),
             time: CoreTime::default(),
             calls: InFlight::new(MAX_CALLS),
-            admission: PerThread::default(),
+            admission: admission::Admission::default(),
             log: call_log::CallLog::default(),
             read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
             memory: Memory::default(),

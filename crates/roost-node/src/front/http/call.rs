@@ -5,16 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
-use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Request};
+use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Rank, Request};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
-use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
+use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure, Priority};
 
 use super::intake::PORTION_BYTES;
 use super::repeats;
 use crate::clock;
 use crate::exec::blocks::{MethodCall, Work};
 use crate::front::Front;
-use crate::front::client::admission::RetryAfter;
+use crate::front::client::admission::{Admitted, Knock, Refusal, RetryAfter, Who};
 use crate::front::client::call_log::CallName;
 pub use crate::front::client::call_log::Ended;
 use crate::front::client::{Clients, Place};
@@ -191,7 +191,51 @@ pub fn mint_id(node: &Front) -> String {
     format!("{:032x}@{}", roost_process::random::random(), map.site_of(node.me()).name)
 }
 
-/// Sends the request, unless the node is too busy. `from` is its client's connection.
+/// Asks the door whether a call of so many bytes is let in, before those are read.
+pub fn ask(
+    node: &Front,
+    from: &Place,
+    caller: &Caller,
+    (object, method): (&ObjectKey, &str),
+    bytes: usize,
+) -> Result<Rank, Problem> {
+    let (who, priority) =
+        (Who::of(object.tenant(), caller), priority_of(node, object, method, caller));
+    // A large call is late through its own upload.
+    let in_intake = if bytes > PORTION_BYTES { Duration::ZERO } else { from.standing_wait() };
+    let call = Some((object, method));
+    knock(node, &Knock { who, call, priority, connection: from.number(), in_intake })
+}
+
+/// As [`ask`], for a request to a route.
+pub fn ask_for_route(
+    node: &Front,
+    from: &Place,
+    who: Who<'_>,
+    priority: Priority,
+) -> Result<Rank, Problem> {
+    let (connection, in_intake) = (from.number(), from.standing_wait());
+    knock(node, &Knock { who, call: None, priority, connection, in_intake })
+}
+
+/// A caller with no right to a method has none to its high priority.
+pub fn priority_of(node: &Front, object: &ObjectKey, method: &str, caller: &Caller) -> Priority {
+    let (app, class) = (node.exec.app_of(object), object.class());
+    let declared = app.class(class).and_then(|class| class.method(method)).map(|it| it.priority);
+    let has_right = || app.authorize_unread(class, object.id(), method, caller).is_ok();
+    declared.filter(|&it| it != Priority::High || has_right()).unwrap_or_default()
+}
+
+fn knock(node: &Front, knock: &Knock<'_>) -> Result<Rank, Problem> {
+    let beside_it = |sample| node.client_threads.spawn_on(this_thread().unwrap_or(0), sample);
+    node.clients.admission.ask(clock::instant(), knock, beside_it).map_err(|refusal| {
+        let (class, method) =
+            knock.call.map_or(("", ""), |(object, method)| (object.class(), method));
+        refuse(node, &CallName::plain(class, method), refusal)
+    })
+}
+
+/// Sends a request that the door has let in. `from` is its client's connection.
 pub fn send(
     node: &Front,
     from: Option<&Place>,
@@ -226,15 +270,14 @@ pub(super) fn send_as_it_is(
     refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &node.clients;
-    let beside_it = |sample| node.client_threads.spawn_on(this_thread().unwrap_or(0), sample);
-    // A large call is late through its own upload, and reading it was most of its cost, so it is
-    // not shed.
-    let is_late =
-        from.is_some_and(Place::is_late) && request.operation.payload_bytes() <= PORTION_BYTES;
-    let admitted = admission.here().admit(started, is_late, beside_it);
-    let share = admitted.and_then(|()| calls.take().ok_or(RetryAfter(1)));
-    let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
     let (node, name) = (node.clone(), CallName::of(&request));
+    let Some(share) = calls.take() else {
+        // The same key may have been sent before.
+        let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
+        return Err(refuse(&node, &name, Refusal::Busy(RetryAfter::SOON)).with_outcome(outcome));
+    };
+    let held = (share, from.map(Place::busy));
+    let admitted = admission.admitted(&request, from.map(Place::number));
     Ok(node.exec.call(request).map(move |response| {
         drop(held);
         let took = clock::instant() - started;
@@ -243,20 +286,27 @@ pub(super) fn send_as_it_is(
         if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
             node.metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
         }
-        let ended = Ended { result: result_of(&node, response), owner, timing, took };
+        let result = result_of(&node, started + took, &admitted, response);
+        let ended = Ended { result, owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
         kind.inspect(|_| node.clients.log.on_ended(&name, &ended));
         ended
     }))
 }
 
-fn result_of(node: &Front, response: request::Response) -> Result<(Bytes, Version), Problem> {
+fn result_of(
+    node: &Front,
+    now: roost_core::time::Instant,
+    call: &Admitted,
+    response: request::Response,
+) -> Result<(Bytes, Version), Problem> {
     let is_shed = matches!(response.answer, Err((request::Problem::Overloaded, _)));
-    let result = Problem::check(response);
+    let (result, admission) = (Problem::check(response), &node.clients.admission);
     if !is_shed {
+        admission.on_served(now, call, result.is_ok());
         return result;
     }
-    let RetryAfter(seconds) = node.clients.admission.here().on_shed(clock::instant());
+    let RetryAfter(seconds) = admission.on_shed(now, call);
     result.map_err(|problem| problem.with_retry_after(seconds))
 }
 
@@ -265,13 +315,15 @@ fn round_trip(node: &Front, to: SiteId) -> Duration {
     if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
 }
 
-fn busy(node: &Front, request: &Request, RetryAfter(seconds): RetryAfter) -> Problem {
+fn refuse(node: &Front, name: &CallName, refusal: Refusal) -> Problem {
     node.metrics.calls_refused.add(1);
-    // The same key may have been sent before.
-    let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
-    let problem = Problem::new(429, "gateway_busy", "this node has more calls than it can take")
-        .with_outcome(outcome)
-        .with_retry_after(seconds);
-    node.clients.log.on_refused(request, &problem);
+    let problem = match refusal {
+        Refusal::Busy(RetryAfter(seconds)) => {
+            let detail = "this node has more calls than it can take";
+            Problem::new(429, "gateway_busy", detail).with_retry_after(seconds)
+        }
+        Refusal::Swamped(RetryAfter(seconds)) => Problem::overloaded().with_retry_after(seconds),
+    };
+    node.clients.log.on_refused(name, &problem);
     problem
 }

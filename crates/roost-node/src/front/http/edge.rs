@@ -13,12 +13,12 @@ use http::{Method, StatusCode};
 use parking_lot::Mutex;
 use roost_config::DEFAULT_TENANT;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::request::{self, Outcome, Request, SendTime};
+use roost_core::request::{self, Outcome, Rank, Request, SendTime};
 use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
-use roost_sdk::{Caller, Secrets};
+use roost_sdk::{Caller, Priority, Secrets};
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
@@ -26,13 +26,15 @@ use super::on_behalf::OnBehalf;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call, stamps};
+use super::{access, call, health, stamps};
+use crate::clock;
 use crate::control::secrets;
 use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
 use crate::exec::crash::Witnessed;
 use crate::exec::releases::Running;
 use crate::exec::tenant::Unfinished;
 use crate::front::Front;
+use crate::front::client::admission::Who;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place, call_log};
 use crate::reply::{Name, Problem, Response};
@@ -69,6 +71,15 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
     let is_admitted = app.route_admits(method, path, asker.as_ref());
+    let who = match &asker {
+        Some(caller) => Who::of(tenant, caller),
+        None => Who::Visitor(exchange.visitor().origin.address),
+    };
+    let priority = app.route_priority(method, path).filter(|_| is_admitted).unwrap_or_default();
+    let rank = match health::is_probe(path) {
+        true => Rank::High,
+        false => call::ask_for_route(&node, &exchange.place, who, priority)?,
+    };
     let routes = &node.exec.tenant.routes;
     let route = app.route_name(method, path).filter(|_| is_admitted).unwrap_or("");
     let is_deployed = app.release().is_some();
@@ -114,11 +125,12 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         digest_of_asker,
         trace,
         stamp,
+        rank,
         seen: Arc::default(),
         account: exchange.account(),
         has_written: Arc::clone(&has_written),
     };
-    let handler = secrets.around(app.serve(request, asker, Arc::new(objects)));
+    let handler = secrets.around(app.serve(request, asker.clone(), Arc::new(objects)));
     let handler = Running::oversee(app.release().map(|it| (it.clone(), route.into())), handler);
     let (own_node, own_work, release) = (node.clone(), Arc::clone(&work), app.release().cloned());
     let handler = async move {
@@ -152,6 +164,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
     };
     exchange.may_overdraw |= has_written.load(Relaxed);
+    if has_written.load(Relaxed) && response.status().is_success() {
+        node.clients.admission.on_written(clock::instant(), who);
+    }
     // A handler that has edited another server's body may have kept its length.
     let omits_body = is_head || response.status() == StatusCode::NOT_MODIFIED;
     if !(omits_body && response.body().is_empty()) {
@@ -200,6 +215,8 @@ struct TenantObjects {
     digest_of_asker: Option<u64>,
     trace: Option<TraceId>,
     stamp: Option<Timestamp>,
+    /// What the door gave the request.
+    rank: Rank,
     /// The latest version that the handler has had of each object, behind which no snapshot may be.
     seen: Arc<Mutex<HashMap<ObjectKey, Version>>>,
     account: Account,
@@ -215,6 +232,7 @@ impl TenantObjects {
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
         let read_only =
             call::admit(&self.node, &object, &call, &caller, idempotency_key.is_some())?;
+        let rank = self.rank_of(call::priority_of(&self.node, &object, &call.method, &caller));
         if !read_only && !self.has_written.load(Relaxed) {
             self.account.admit_write()?;
             self.has_written.store(true, Relaxed);
@@ -229,10 +247,21 @@ impl TenantObjects {
             trace,
             sent,
             client_stamp: self.stamp,
+            rank,
             ..Request::new(object, operation, caller)
         };
         request.scope_key_to(self.asker.as_ref());
         Ok(request)
+    }
+
+    /// A request that has begun to write should end, or that work is lost.
+    fn rank_of(&self, method: Priority) -> Rank {
+        let least = match method {
+            Priority::High if self.rank > Rank::Low => Rank::High,
+            _ if self.has_written.load(Relaxed) => Rank::UnderWay,
+            _ => Rank::Low,
+        };
+        self.rank.max(least)
     }
 
     /// `None` if the request names its asker, or if it will be refused whoever has asked.

@@ -12,10 +12,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
-use roost_load::Shedder;
+use roost_load::{DoorShedder, SHORT_WAIT};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -30,13 +31,13 @@ const MAX_PORTIONS_AHEAD: usize = 256;
 
 pub struct Intake<S> {
     socket: S,
-    /// Is told whether the calls that are handed on should be shed, and whether the socket is full.
+    /// Is told how late the calls that are handed on are, and whether the socket is full.
     place: Place,
     /// For what all connections have read ahead.
     memory: Budget,
     /// Oldest first, and none is empty. All of it comes before what is still in the socket.
     ahead: VecDeque<(Instant, Bytes)>,
-    shedder: Shedder<Instant>,
+    shedder: DoorShedder<Instant>,
     /// Since the last pause.
     handed_bytes: usize,
     /// An empty task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
@@ -75,7 +76,8 @@ impl<S: AsyncRead + Unpin> Intake<S> {
     fn hand_on_oldest(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
         let Some((arrived, bytes)) = self.ahead.front_mut() else { return false };
         let (now, count) = (Instant::now(), bytes.len().min(buffer.remaining()));
-        self.place.set_late(self.shedder.sheds(now, now - *arrived));
+        let is_late = self.shedder.sheds_beyond(now, now - *arrived, SHORT_WAIT / 2);
+        self.place.set_standing_wait(if is_late { now - *arrived } else { Duration::ZERO });
         buffer.put_slice(&bytes[..count]);
         bytes.advance(count);
         self.ahead.pop_front_if(|(_, bytes)| bytes.is_empty());
@@ -96,7 +98,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
         let room = buffer.remaining();
         if !self.hand_on_oldest(buffer) {
             self.shedder.on_empty();
-            self.place.set_late(false);
+            self.place.set_standing_wait(Duration::ZERO);
             ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
         self.place.note_read(room - buffer.remaining());
@@ -151,8 +153,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::AsyncReadExt;
 
     use super::*;
@@ -197,12 +197,12 @@ mod tests {
         let flood = vec![0; 100 * PORTION_BYTES];
         let (mut intake, mut shed) = (intake_of(&flood, 64 << 20), 0);
         while intake.read(&mut [0; PORTION_BYTES]).await.unwrap() > 0 {
-            match intake.place.is_late() {
+            match intake.place.standing_wait() > SHORT_WAIT {
                 true => shed += 1,
                 false => tokio::time::advance(each).await,
             }
         }
-        assert!(!intake.place.is_late());
+        assert!(intake.place.standing_wait().is_zero());
         shed
     }
 

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use http::Method;
 use percent_encoding::percent_decode_str;
 use roost_core::ids::{ObjectKey, SiteId, Version};
-use roost_core::request::{Operation, Placement, Request};
+use roost_core::request::{Operation, Placement, Rank, Request};
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -42,7 +42,9 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
             true => Operation::DeleteForImport,
             false => Operation::Delete,
         };
-        return send(exchange, &grant, object, delete)?.await;
+        let rank =
+            call::ask(&exchange.node, &exchange.place, &grant.identity.caller, (&object, ""), 0)?;
+        return send(exchange, &grant, object, delete, rank)?.await;
     };
     let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
         && events::are_wanted(&exchange.head.headers);
@@ -54,6 +56,13 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         exchange.head.headers.remove(Name::Sequence);
     }
     let (is_keyed, caller) = (exchange.head.headers.has(Name::Key), &grant.identity.caller);
+    let rank = match is_watch {
+        true => Rank::New,
+        false => {
+            let bytes = exchange.announced_bytes();
+            call::ask(&exchange.node, &exchange.place, caller, (&object, &method), bytes)?
+        }
+    };
     let known = match call::is_read_only(&exchange.node, &object, &method) {
         Err(problem) if is_keyed && repeats::may_recall_past(&problem, caller) => None,
         read_only => Some(read_only?),
@@ -92,7 +101,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }
     let snapshot = call::wants_snapshot(head.text(Name::Read)?)?.then_some(min_version);
-    send(exchange, &grant, object, call::operation(call, read_only, snapshot))?.await
+    send(exchange, &grant, object, call::operation(call, read_only, snapshot), rank)?.await
 }
 
 /// An import overwrites nothing, so an operator must be able to delete what keeps it from ending.
@@ -140,7 +149,7 @@ pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Err(Problem::not_found());
     };
     exchange.require(Method::GET)?;
-    send(exchange, &grant, object, Operation::Inspect)?.await
+    send(exchange, &grant, object, Operation::Inspect, Rank::High)?.await
 }
 
 /// Reads `CLASS/ID` or `CLASS/ID/METHOD` after `prefix`.
@@ -218,7 +227,8 @@ fn request_of(
         true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
         false => stamps::of_read(stamp.unwrap_or_default(), key.is_some()),
     };
-    Ok(Request { object, operation, caller, key, birth_site, trace, sent, client_stamp })
+    let plain = Request::new(object, operation, caller);
+    Ok(Request { key, birth_site, trace, sent, client_stamp, ..plain })
 }
 
 fn send<'a>(
@@ -226,9 +236,10 @@ fn send<'a>(
     grant: &Grant,
     object: ObjectKey,
     operation: Operation,
+    rank: Rank,
 ) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
     let min_version = if operation.writes() { Version(0) } else { min_version(&exchange.head)? };
-    let request = request_of(exchange, grant, object, operation)?;
+    let request = Request { rank, ..request_of(exchange, grant, object, operation)? };
     let sent = call::send(&exchange.node, Some(&exchange.place), request)?;
     // Freed while it is in the cache, its memory serves the next request. After the wait it is not.
     exchange.head.forget();

@@ -63,6 +63,10 @@ impl Exchange {
         Ok(body)
     }
 
+    pub fn announced_bytes(&self) -> usize {
+        self.upload.announced_bytes()
+    }
+
     /// That of the anonymous, until a token has been checked.
     pub fn account(&self) -> Account {
         let identity = self.grant.as_ref().map(|it| &it.identity);

@@ -15,7 +15,7 @@ use http::Method;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::request;
+use roost_core::request::{self, Rank};
 use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
@@ -320,12 +320,18 @@ impl Session {
     }
 
     /// Makes the checks of an HTTP request, and says whether the method is read-only.
-    fn admit(&self, command: &mut Command<'_>) -> Result<(ObjectKey, Call, bool), Problem> {
+    fn admit(&self, command: &mut Command<'_>) -> Result<(ObjectKey, Call, bool, Rank), Problem> {
         let (node, identity) = (&self.node, &self.grant.identity);
         self.check_token()?;
         access::charge(node, identity)?;
         access::require_open(node, &identity.tenant)?;
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
+        let (asked, bytes) =
+            ((&object, &*command.method), command.args.map_or(0, |it| it.get().len()));
+        let rank = match command.op {
+            Op::Call => call::ask(node, &self.place, &identity.caller, asked, bytes)?,
+            _ => Rank::New,
+        };
         let args = match command.args {
             Some(args) => self.account.hold(Vec::from(args.get()))?,
             None => objects::NO_ARGUMENTS,
@@ -333,11 +339,11 @@ impl Session {
         let call = Call { method: std::mem::take(&mut command.method), args };
         let is_keyed = command.key.is_some() && matches!(command.op, Op::Call);
         let read_only = call::admit(node, &object, &call, &identity.caller, is_keyed)?;
-        Ok((object, call, read_only))
+        Ok((object, call, read_only, rank))
     }
 
     fn call(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
-        let (object, call, read_only) = self.admit(&mut command)?;
+        let (object, call, read_only, rank) = self.admit(&mut command)?;
         if command.read.is_some() && !read_only {
             return Err(Problem::not_read_only());
         }
@@ -362,6 +368,7 @@ impl Session {
             trace: command.trace,
             sent,
             client_stamp: command.stamp,
+            rank,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
         let (node, account, id) = (self.node.clone(), self.account.clone(), command.id);
@@ -380,7 +387,7 @@ impl Session {
     }
 
     fn watch(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
-        let (object, call, read_only) = self.admit(&mut command)?;
+        let (object, call, read_only, _) = self.admit(&mut command)?;
         if !read_only && !watching::is_join(&self.node, &object, &call.method) {
             return Err(Problem::not_read_only());
         }

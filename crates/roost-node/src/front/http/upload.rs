@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::poll_immediate;
 use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Incoming};
@@ -42,6 +43,11 @@ impl Upload {
 
     pub fn is_over(&self) -> bool {
         self.body.is_none()
+    }
+
+    /// Zero unless its length was announced.
+    pub fn announced_bytes(&self) -> usize {
+        self.body.as_ref().map_or(0, |body| body.size_hint().lower() as usize)
     }
 
     pub async fn read(&mut self, max_bytes: usize, account: &Account) -> Result<Bytes, Problem> {
@@ -104,6 +110,11 @@ impl Drop for Upload {
     /// Over HTTP/2 the stream does the discarding.
     fn drop(&mut self) {
         if let Some(Either::Left(mut body)) = self.body.take() {
+            // A crowd's refusals must not pay for a task and a timer each.
+            _ = body.frame().now_or_never();
+            if body.is_end_stream() {
+                return;
+            }
             let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
             tokio::spawn(timeout(DISCARDED_WITHIN, discard));
         }
