@@ -13,18 +13,10 @@ const TARGET: Duration = Duration::from_millis(100);
 /// quicker.
 const INTERVAL: Duration = Duration::from_millis(500);
 
-/// What a queue is cut back to where refusing is cheap.
-pub const SHORT_WAIT: Duration = Duration::from_millis(20);
-
-/// Whether a request that has waited so long is refused, once its queue stands.
-pub fn is_late(delay: Duration) -> bool {
-    delay > TARGET
-}
-
 /// Watches one queue. It stands down once it has had no late request for `CALM_MS`.
 pub struct Shedder<T, const CALM_MS: u64 = 1000>(Option<Lateness<T>>);
 
-/// For a queue that is cut back to a [`SHORT_WAIT`]. Any hiccup is longer than that, so it stands down
+/// For a queue that is cut back to a short wait. Any hiccup is longer than that, so it stands down
 /// before the next one is likely.
 pub type DoorShedder<T> = Shedder<T, 250>;
 
@@ -51,7 +43,7 @@ impl<T: Copy + Sub<Output = Duration>, const CALM_MS: u64> Shedder<T, CALM_MS> {
     /// The same for a request that may wait for `allowed`, even in a standing queue.
     pub fn sheds_beyond(&mut self, now: T, delay: Duration, allowed: Duration) -> bool {
         self.0 = self.lateness(now);
-        if is_late(delay) {
+        if delay > TARGET {
             let Lateness { since, is_standing, .. } =
                 self.0.unwrap_or(Lateness { since: now, last: now, is_standing: false });
             let is_standing = is_standing || now - since >= INTERVAL;

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use roost_api::runtime::Priority;
 use roost_types::ids::NodeId;
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 use roost_types::time::Instant;
@@ -90,9 +91,17 @@ impl Owner<'_> {
         if object.waits_for_import_budget() {
             object.held_until = now;
         }
-        while let Some((reply_to, excess)) =
-            self.state.input.pop_late(&mut object.waiting, now, object.held_until, arrival)
-        {
+        loop {
+            let classes = object.code.release().map_or(&*self.txn.cx.classes, |it| &*it.classes);
+            let is_high = |delivery: &Delivery| {
+                let class = classes.class(object.key.class());
+                let method = class.zip(delivery.request.operation.call());
+                let method = method.and_then(|(class, call)| class.method(&call.method));
+                method.is_some_and(|it| it.priority == Priority::High)
+            };
+            let times = (now, object.held_until);
+            let late = self.state.input.pop_late(&mut object.waiting, times, arrival, is_high);
+            let Some((reply_to, excess)) = late else { return };
             self.shed(reply_to, excess);
         }
     }
@@ -125,7 +134,7 @@ impl Owner<'_> {
     /// `wait` is how long the gateway's call has waited, unless it is refused.
     pub fn tell_if_behind(&mut self, gateway: NodeId, wait: Option<Duration>) {
         let cx = &self.txn.cx;
-        if self.state.lag.should_tell(cx.now.instant, gateway, wait) {
+        if self.state.overrun.should_tell(cx.now.instant, gateway, wait) {
             self.txn.outputs.tell_behind(gateway, self.txn.shard);
         }
     }

@@ -18,7 +18,7 @@ use super::backup::Cuts;
 use super::channel::Channels;
 use super::dedup::Attempts;
 use super::directory::{Standing, StraySlots, send_slot};
-use super::gates::{Broadcasts, InputGate, Lag, OutputGate, PromisedTries, disown};
+use super::gates::{Broadcasts, InputGate, OutputGate, PromisedTries, disown};
 use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
@@ -46,7 +46,7 @@ pub(super) struct LeaderState {
     objects: Objects,
     pub input: InputGate,
     pub time_checks: TimeChecks,
-    pub lag: Lag,
+    pub overrun: roost_load::Overrun<Instant, roost_types::ids::NodeId>,
     pub output: OutputGate,
     pub promised: PromisedTries,
     pub broadcasts: Broadcasts,
@@ -104,7 +104,7 @@ impl LeaderState {
             objects: Objects::default(),
             input: InputGate::default(),
             time_checks: TimeChecks::default(),
-            lag: Lag::default(),
+            overrun: roost_load::Overrun::default(),
             output: OutputGate::default(),
             promised: PromisedTries::default(),
             broadcasts: Broadcasts::default(),
@@ -404,7 +404,7 @@ impl<'t> Owner<'t> {
         }
         self.tasks().flush_addressing(epoch);
         let Self { txn, state, .. } = self;
-        state.lag.on_batch(now, !state.objects.queues.is_empty(RunQueue::Foreground));
+        state.overrun.on_batch(now, !state.objects.queues.is_empty(RunQueue::Foreground));
         state.channels.flush(txn, epoch);
         state.broadcasts.flush(txn);
         state.objects.evict_idle_objects(txn);

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_load::Overrun;
 use roost_raft::Shards;
 use roost_transport::{Break, Links};
 use roost_types::Context;
@@ -54,6 +55,10 @@ pub(super) struct Dispatcher {
     arrivals: VecDeque<Inbound>,
     held: Vec<HeldEnvelope>,
     pub drain_state: DrainState,
+    /// This thread can be full though its shards keep up.
+    overrun: Overrun<Instant, (NodeId, ShardId)>,
+    /// When the last batch ended, what it made a call wait, and how many calls have come since.
+    batch: (Instant, Duration, u32),
 }
 
 struct HeldEnvelope {
@@ -72,6 +77,8 @@ impl Dispatcher {
             arrivals: VecDeque::new(),
             held: Vec::new(),
             drain_state: DrainState::Serving,
+            overrun: Overrun::default(),
+            batch: Default::default(),
         }
     }
 
@@ -124,6 +131,20 @@ impl Dispatcher {
             let envelope = Envelope { from_leader, ..address(cx, to, Content::Message(message)) };
             self.route(cx, out, shards, envelope);
         }
+    }
+
+    /// No shard sees what a call waits for this thread, so its gateway is told how long that is.
+    pub fn on_call(&mut self, cx: &Context, out: &mut Outbox, gateway: NodeId, shard: ShardId) {
+        let (_, wait, calls) = &mut self.batch;
+        *calls += 1;
+        if self.overrun.should_tell(cx.now.instant, (gateway, shard), Some(*wait)) {
+            out.post(Address::Node(gateway), Message::Behind(shard, Some(*wait)));
+        }
+    }
+
+    pub fn on_batch(&mut self, now: Instant) {
+        let (ended, _, calls) = self.batch;
+        self.batch = (now, self.overrun.on_whole_batch(now, now - ended, calls), 0);
     }
 
     pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards) {
@@ -256,12 +277,12 @@ impl Dispatcher {
         }
     }
 
-    fn others_who_may_lead(
+    fn others_who_may_lead<'c>(
         &self,
-        cx: &Context,
+        cx: &'c Context,
         shards: &Shards,
         shard: ShardId,
-    ) -> impl Iterator<Item = NodeId> {
+    ) -> impl Iterator<Item = NodeId> + Clone + use<'c> {
         let guesses = cx.map.has_shard(shard).then(|| self.leaders.guesses(cx, shards, shard));
         guesses.into_iter().flatten().filter(|&node| node != cx.me && cx.map.has_node(node))
     }
@@ -326,14 +347,14 @@ impl Dispatcher {
         // Second-hand hints could form a loop. So a node that was mistaken for the leader forwards
         // only to the leader that it knows as a member of the shard.
         let was_mistaken = envelope.hops > 0 && envelope.target == cx.me;
-        let mut guesses: Vec<_> = self.others_who_may_lead(cx, shards, shard).collect();
-        guesses.retain(|&node| !was_mistaken || Some(node) == as_member);
+        let guesses = self.others_who_may_lead(cx, shards, shard);
+        let mut guesses = guesses.filter(|&node| !was_mistaken || Some(node) == as_member);
         // A drained node leads again if no other can, so it is the last guess and not ruled out.
-        let staying = guesses.iter().copied().find(|&node| !self.is_dead(cx, node));
+        let staying = guesses.clone().find(|&node| !self.is_dead(cx, node));
         let is_leaving = |&node: &NodeId| {
             cx.map.node(node).state != NodeState::Gone && !self.links.is_silent(node)
         };
-        let leader = staying.or_else(|| guesses.into_iter().find(is_leaving));
+        let leader = staying.or_else(|| guesses.find(is_leaving));
         let Some(leader) = leader else {
             if was_mistaken || self.is_lost(shard) {
                 return self.on_no_leader(cx, out, shard, envelope);

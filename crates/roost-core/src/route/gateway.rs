@@ -14,7 +14,7 @@ use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
-    AttemptId, Delivery, Location, Operation, Problem, Reply, ReplyTo, Request, Response, SendTime,
+    AttemptId, Delivery, Location, Operation, Problem, Rank, Reply, ReplyTo, Request, Response, SendTime,
     TRY_BITS, Verdict, is_long_pause,
 };
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
@@ -27,8 +27,7 @@ use super::locations::Locations;
 use super::pending::{Next, PendingRequest, Stage};
 use super::rechecks::Rechecks;
 use super::request_table::RequestTable;
-use super::throttle::Throttles;
-use super::windows::{Held, LONGEST_HOLD, Windows};
+use super::windows::Windows;
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 
@@ -46,9 +45,6 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
-/// Bounds the work of one tick, since requests that leave the backlog only to be parked are not
-/// paced.
-const MAX_RELEASED_AT_ONCE: usize = 64;
 /// Nodes that keep the time differ only until a jump has reached them all. A skew that outlived that
 /// would spoil the stamp of a later write, which cannot be replaced once a try is in doubt.
 const SKEW_LIFE: Duration = Duration::from_secs(2);
@@ -74,7 +70,6 @@ pub(super) struct Gateway {
     /// How far, in milliseconds, the clocks of shards that refused a stamp were ahead of this one, and
     /// when.
     skews: Map<ShardId, (i64, Instant)>,
-    throttles: Throttles,
     /// Only for the shards that have ever been late.
     retries: Map<ShardId, RetryBudget<Instant>>,
 }
@@ -90,7 +85,6 @@ impl Gateway {
             last_id: cx.random.u64(..) << TRY_BITS,
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
-            throttles: Throttles::default(),
             retries: Map::default(),
             windows: Windows::default(),
         }
@@ -105,7 +99,6 @@ impl Gateway {
         (client, arrived): (ClientId, Instant),
         mut request: Request,
     ) {
-        let now = cx.now.instant;
         request.sent.get_or_insert(SendTime::After(cx.now));
         let pending = Box::new(PendingRequest::new(client, request, arrived + DEADLINE));
         self.bytes += pending.bytes();
@@ -116,7 +109,7 @@ impl Gateway {
         } else {
             self.bytes_like(&pending) > MAX_BYTES
         };
-        if is_full || !self.throttles.admit(now, &pending.request) {
+        if is_full {
             return self.shed(cx, out, pending);
         }
         self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
@@ -194,31 +187,27 @@ impl Gateway {
 
     /// Queues for another try the requests that waited for this leader, and those that the last one
     /// never answered.
-    pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
+    pub fn on_leader_found(&mut self, cx: &Context, shard: ShardId, is_new: bool) {
         let has_waited = |pending: &PendingRequest| match pending.stage {
             Stage::Parked => pending.shard == shard,
             Stage::Awaiting | Stage::BackingOff => is_new && pending.shard == shard,
-            Stage::InBacklog | Stage::Held => false,
+            Stage::Resumed | Stage::Held => false,
         };
-        if self.windows.has_excess(cx.now.instant, shard) {
-            // Their window bounds them. In the backlog they would keep its places idle.
-            return self.requests.hasten(cx.now.instant, has_waited);
-        }
         if is_new {
-            self.windows.lift(shard);
+            self.windows.on_leader_lost(cx.now.instant, shard);
         }
-        self.requests.requeue(cx, |_, pending| has_waited(pending));
+        self.requests.resume(cx.now.instant, has_waited);
     }
 
     /// Queues for another try the requests that may have been lost with `peer`.
     pub fn on_break(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         shards: &Shards,
         dispatcher: &Dispatcher,
         peer: NodeId,
     ) {
-        self.requests.requeue(cx, |cx, pending| {
+        self.requests.resume(cx.now.instant, |pending| {
             let by_holder = pending.holder.map(|holder| goes_by(cx, holder, peer));
             pending.stage == Stage::Awaiting
                 && by_holder
@@ -236,26 +225,10 @@ impl Gateway {
         self.locations
             .directory
             .tick(cx, out, shards, |cx, node| dispatcher.is_responsive(cx, node));
-        for _ in 0..MAX_RELEASED_AT_ONCE {
-            let Some((id, pending, pace)) = self.requests.release() else { break };
-            self.send(cx, out, shards, dispatcher, id, pending);
-            self.requests.on_released(id, pace);
-        }
         let now = cx.now.instant;
-        for Held { pending, .. } in
-            self.windows.shed(now, self.bytes - self.large.bytes() > MAX_BYTES / 2)
-        {
-            self.shed(cx, out, pending);
-        }
-        while let Some(Held { id, pending, .. }) = self.windows.release() {
-            match pending.deadline <= now {
-                true => self.shed(cx, out, pending),
-                false => self.send(cx, out, shards, dispatcher, id, pending),
-            }
-        }
         for (id, mut pending) in self.requests.take_due(now) {
             match pending.stage {
-                _ if pending.deadline <= now => self.fail(out, pending, Problem::Unavailable),
+                _ if pending.deadline <= now => self.give_up(cx, out, pending),
                 Stage::Parked if dispatcher.is_lost(pending.shard) => {
                     self.park_again(cx, out, dispatcher, id, pending);
                 }
@@ -272,6 +245,17 @@ impl Gateway {
                 }
             }
         }
+        for id in self.windows.shed(now, self.bytes - self.large.bytes() > MAX_BYTES / 2) {
+            self.requests.take(id).into_iter().for_each(|pending| self.shed(cx, out, pending));
+        }
+        while let Some((id, is_passing)) = self.windows.release() {
+            let Some(mut pending) = self.requests.take(id) else { continue };
+            pending.is_passing = is_passing;
+            match pending.deadline <= now {
+                true => self.give_up(cx, out, pending),
+                false => self.send(cx, out, shards, dispatcher, id, pending),
+            }
+        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -281,7 +265,7 @@ impl Gateway {
     }
 
     pub fn validate(&self) {
-        let bytes = self.requests.validate() + self.windows.validate(self.requests.iter());
+        let bytes = self.requests.validate(&self.windows.validate(self.requests.iter()));
         assert_eq!(bytes, self.bytes, "a request was dropped with no response");
         self.rechecks.validate();
         self.locations.directory.validate();
@@ -289,8 +273,7 @@ impl Gateway {
 
     /// Not if the late try is most likely still in a queue, which another would lengthen.
     fn may_repeat(&mut self, now: Instant, pending: &PendingRequest) -> bool {
-        !self.windows.is_limited(pending.shard)
-            && !self.throttles.is_overloaded(now, &pending.request)
+        !self.windows.is_behind(pending.shard)
             && self.retries.entry(pending.shard).or_default().admits(now)
     }
 
@@ -308,7 +291,6 @@ impl Gateway {
             | Verdict::ReadBy { location, .. }
             | Verdict::AnsweredAfter { location, .. } => {
                 self.locations.learn(cx, object, location);
-                self.throttles.on_accepted(&pending.request);
             }
             Verdict::Elsewhere(location) => {
                 // Forget the old hint first: a pointer to a slot has no move number, so it would
@@ -327,9 +309,7 @@ impl Gateway {
                 let skew = time.0.wrapping_sub(cx.now.wall.0) as i64;
                 self.skews.insert(pending.shard, (skew, now));
             }
-            Verdict::Declined(Problem::Overloaded) => self.throttles.on_overloaded(now, object),
-            Verdict::OverShare => self.throttles.on_over_share(now, &pending.request),
-            Verdict::Declined(_) | Verdict::Unknown { .. } | Verdict::Postponed { .. } => {}
+            Verdict::Declined(_) | Verdict::OverShare | Verdict::Unknown { .. } | Verdict::Postponed { .. } => {}
         }
     }
 
@@ -353,6 +333,10 @@ impl Gateway {
         let location = locate(&mut self.locations, cx, shards, dispatcher, &pending);
         let shard = location.map_or_else(registrar, |at| at.shard);
         pending.shard = shard;
+        if pending.stage == Stage::Resumed {
+            self.windows.resume(cx, id, &mut pending);
+            return self.requests.wait(cx, id, pending, Stage::Held, DEADLINE);
+        }
         if pending.is_untried()
             && pending.stage != Stage::Held
             && !self.windows.admits(&mut pending)
@@ -451,10 +435,10 @@ impl Gateway {
     }
 
     /// An owner has answered, so the requests that waited for the recheck `id` may go to it.
-    fn on_rechecked(&mut self, cx: &mut Context, id: u64, location: Option<Location>) {
+    fn on_rechecked(&mut self, cx: &Context, id: u64, location: Option<Location>) {
         let Some((object, requests)) = self.rechecks.close(id) else { return };
         self.locations.correct(cx, &object, location);
-        requests.into_iter().for_each(|id| self.requests.unpark(cx, id));
+        requests.into_iter().for_each(|id| self.requests.unpark(cx.now.instant, id));
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
@@ -467,21 +451,15 @@ impl Gateway {
         }
     }
 
-    fn hold(
-        &mut self,
-        cx: &mut Context,
-        out: &mut Outbox,
-        id: u64,
-        mut pending: Box<PendingRequest>,
-    ) {
-        // Held calls are shed by their wait here, and not by their deadline.
-        let is_too_old = pending.deadline < cx.now.instant + LONGEST_HOLD;
-        if is_too_old || self.bytes_like(&pending) > MAX_BYTES / 4 * 3 {
+    fn hold(&mut self, cx: &mut Context, out: &mut Outbox, id: u64, pending: Box<PendingRequest>) {
+        // The last quarter is for calls that pass, and those of a high priority.
+        let is_full = self.bytes_like(&pending) > MAX_BYTES / 4 * 3;
+        if is_full && pending.request.rank < Rank::High {
             return self.shed(cx, out, pending);
         }
         cx.counters.held += 1;
-        pending.stage = Stage::Held;
-        self.windows.hold(cx.now.instant, id, pending);
+        self.windows.hold(cx.now.instant, id, &pending);
+        self.requests.wait(cx, id, pending, Stage::Held, DEADLINE);
     }
 
     fn park(
@@ -522,6 +500,15 @@ impl Gateway {
     fn bytes_like(&self, pending: &PendingRequest) -> usize {
         let large = self.large.bytes();
         if is_large(&pending.request) { large } else { self.bytes - large }
+    }
+
+    /// For a request whose deadline has passed.
+    fn give_up(&mut self, cx: &mut Context, out: &mut Outbox, pending: Box<PendingRequest>) {
+        let is_excess = pending.stage == Stage::Held && self.windows.is_behind(pending.shard);
+        match is_excess && pending.is_untried() {
+            true => self.shed(cx, out, pending),
+            false => self.fail(out, pending, Problem::Unavailable),
+        }
     }
 
     fn shed(&mut self, cx: &mut Context, out: &mut Outbox, pending: Box<PendingRequest>) {

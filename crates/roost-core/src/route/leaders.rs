@@ -98,7 +98,7 @@ impl Leaders {
         cx: &Context,
         shards: &Shards,
         shard: ShardId,
-    ) -> impl Iterator<Item = NodeId> + use<> {
+    ) -> impl Iterator<Item = NodeId> + Clone + use<> {
         let heard = self.heard.get(&shard).copied();
         let as_member = shards.leader_hint(shard);
         // Once another has been heard of, the anchor is no better a guess than any member.

@@ -5,7 +5,7 @@
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
-//! - `windows` hold its excess back from a shard that is behind, or whose node has too many `arrivals`.
+//! - `windows` hold its excess back from a shard that is behind, or that has just got a leader.
 //! - `rechecks` find an object that is not in the lost shard where it was last seen.
 //! - `client_order` puts a write after all that its client has been told, in a backup.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
@@ -14,8 +14,6 @@
 //! - The `balance` has a full node hand shards to its neighbours.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
-mod arrivals;
-mod backlog;
 mod balance;
 mod client_order;
 mod commit_gate;
@@ -23,13 +21,13 @@ mod directory;
 mod dispatcher;
 mod drain;
 mod gateway;
+mod held;
 mod lanes;
 mod leaders;
 mod locations;
 mod pending;
 mod rechecks;
 mod request_table;
-mod throttle;
 mod windows;
 
 use std::time::Duration;
@@ -49,7 +47,6 @@ use roost_types::wire::{Address, BalanceReport, Message, PeerMessage};
 
 use crate::io::ClientId;
 use crate::outbox::Outbox;
-use arrivals::Arrivals;
 use commit_gate::CommitGate;
 use dispatcher::{Dispatcher, Inbound};
 use drain::DrainState;
@@ -59,7 +56,6 @@ pub struct Router {
     gateway: Gateway,
     commit_gate: CommitGate,
     dispatcher: Dispatcher,
-    arrivals: Arrivals,
     /// The shards for which a search or an inquiry has just found another leader.
     newly_led: Vec<ShardId>,
 }
@@ -70,7 +66,6 @@ impl Router {
             gateway: Gateway::new(cx),
             commit_gate: CommitGate::default(),
             dispatcher: Dispatcher::new(cx),
-            arrivals: Arrivals::default(),
             newly_led: Vec::new(),
         }
     }
@@ -215,16 +210,13 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Message)> {
-        let Self { gateway, dispatcher, arrivals, newly_led, .. } = self;
+        let Self { gateway, dispatcher, newly_led, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
                 Inbound::Message(to, message) => {
                     if let (Address::Shard(shard), Message::Delivery(delivery)) = (to, &message) {
                         dispatcher.balance.on_delivery(shard, delivery.request.operation.writes());
-                        let from = delivery.reply_to.gateway;
-                        if let wait @ Some(_) = arrivals.on_call(cx.now.instant, from, shard) {
-                            out.post(Address::Node(from), Message::Behind(shard, wait));
-                        }
+                        dispatcher.on_call(cx, out, delivery.reply_to.gateway, shard);
                     }
                     return Some((to, message));
                 }
@@ -255,7 +247,7 @@ impl Router {
 
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.arrivals.on_batch(cx.now.instant);
+        self.dispatcher.on_batch(cx.now.instant);
         self.dispatcher.links.flush(cx);
     }
 

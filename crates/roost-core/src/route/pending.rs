@@ -32,7 +32,7 @@ pub(super) struct PendingRequest {
     pub shard: ShardId,
     /// The shard in whose window it has a place, and when its last try was sent.
     pub in_flight: Option<(ShardId, Instant)>,
-    /// It took that place ahead of held calls.
+    /// It took that place ahead of held calls, or as it was resumed.
     pub is_passing: bool,
     /// The holder that the last try went by. Then `shard` is the registrar, and only a guess.
     pub holder: Option<NodeId>,
@@ -63,9 +63,9 @@ pub(super) enum Stage {
     Awaiting,
     /// Waits until its shard has a leader.
     Parked,
-    /// Waits in the paced queue of requests that a failure held up.
-    InBacklog,
-    /// Waits for a place in its shard's window, and not in the table of requests.
+    /// A failure has held it up, and it is about to join its shard's window.
+    Resumed,
+    /// Waits for a place in its shard's window.
     Held,
     BackingOff,
 }

@@ -6,13 +6,10 @@ use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::time::{Instant, earliest};
 
-use super::backlog::{Backlog, Pace};
 use super::pending::{PendingRequest, Stage};
 
 /// Timers are checked by a sweep, so that a request that needs none pays for none.
 const SWEEP_GAP: Duration = Duration::from_millis(5);
-/// A backlog that is answered slowly still leaves, evenly, within this. So a failover ends in 2 s.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct RequestTable {
@@ -20,21 +17,14 @@ pub(super) struct RequestTable {
     /// and the block that was freed last is not.
     waiting: Map<u64, Box<PendingRequest>>,
     sweep_at: Option<Instant>,
-    /// Whatever it counts as in flight is in `waiting`.
-    backlog: Backlog,
 }
 
 impl RequestTable {
-    pub fn get(&self, id: u64) -> Option<&PendingRequest> {
-        self.waiting.get(&id).map(Box::as_ref)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
         self.waiting.values().map(Box::as_ref)
     }
 
     pub fn take(&mut self, id: u64) -> Option<Box<PendingRequest>> {
-        self.backlog.on_ended(id);
         self.waiting.remove(&id)
     }
 
@@ -57,51 +47,20 @@ impl RequestTable {
         assert!(self.waiting.insert(id, pending).is_none(), "a client would get no response");
     }
 
-    /// Moves the requests that are `wanted` to the backlog.
-    pub fn requeue(
-        &mut self,
-        cx: &mut Context,
-        wanted: impl Fn(&Context, &PendingRequest) -> bool,
-    ) {
-        for (&id, pending) in &mut self.waiting {
-            if wanted(cx, pending) {
-                let due = join_backlog(cx, &mut self.backlog, id, pending);
-                self.sweep_at = earliest(self.sweep_at, due);
-            }
-        }
-    }
-
-    /// Has the requests that are `wanted` tried again at once.
-    pub fn hasten(&mut self, now: Instant, wanted: impl Fn(&PendingRequest) -> bool) {
+    /// Resumes the requests that are `wanted`.
+    pub fn resume(&mut self, now: Instant, wanted: impl Fn(&PendingRequest) -> bool) {
         for pending in self.waiting.values_mut().filter(|it| wanted(it)) {
-            (pending.stage, pending.due) = (Stage::BackingOff, pending.deadline.min(now));
+            (pending.stage, pending.due) = (Stage::Resumed, pending.deadline.min(now));
             self.sweep_at = Some(now);
         }
     }
 
-    /// Moves the request to the backlog if it is still parked, now that its object has been found.
-    pub fn unpark(&mut self, cx: &mut Context, id: u64) {
+    /// Resumes the request if it is still parked, now that its object has been found.
+    pub fn unpark(&mut self, now: Instant, id: u64) {
         if let Some(pending) = self.waiting.get_mut(&id).filter(|it| it.stage == Stage::Parked) {
             pending.misled_by = None;
-            let due = join_backlog(cx, &mut self.backlog, id, pending);
-            self.sweep_at = earliest(self.sweep_at, due);
-        }
-    }
-
-    /// The next request that may leave the backlog. The caller then calls [`Self::on_released`].
-    pub fn release(&mut self) -> Option<(u64, Box<PendingRequest>, Pace)> {
-        loop {
-            let (id, pace) = self.backlog.pop()?;
-            if self.is_at(id, Stage::InBacklog) {
-                return Some((id, self.take(id)?, pace));
-            }
-        }
-    }
-
-    /// If a try went out, it holds the backlog up until it has a verdict.
-    pub fn on_released(&mut self, id: u64, pace: Pace) {
-        if self.is_at(id, Stage::Awaiting) {
-            self.backlog.on_sent(id, pace);
+            (pending.stage, pending.due) = (Stage::Resumed, pending.deadline.min(now));
+            self.sweep_at = Some(now);
         }
     }
 
@@ -112,7 +71,6 @@ impl RequestTable {
         }
         let mut due: Vec<_> = self.waiting.extract_if(|_, pending| pending.due <= now).collect();
         due.sort_unstable_by_key(|&(id, _)| id);
-        due.iter().for_each(|&(id, _)| self.backlog.on_ended(id));
         self.waiting.shrink_to(4 * (self.waiting.len() + due.len()) + 1024);
         let next_due = self.waiting.values().map(|pending| pending.due).min();
         self.sweep_at = next_due.map(|due| due.max(now + SWEEP_GAP));
@@ -120,34 +78,17 @@ impl RequestTable {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        if self.backlog.is_ready() { Some(Instant::default()) } else { self.sweep_at }
+        self.sweep_at
     }
 
-    /// Returns the memory that they pin.
-    pub fn validate(&self) -> usize {
-        self.backlog.validate(|id| self.waiting.contains_key(&id));
+    /// `in_windows` are the ids that wait for a place. Returns the memory that all requests pin.
+    pub fn validate(&self, in_windows: &[u64]) -> usize {
         assert!(self.waiting.is_empty() || self.sweep_at.is_some(), "nothing would time out");
-        for (&id, pending) in &self.waiting {
-            assert!(pending.due <= pending.deadline, "a request waits beyond its deadline");
-            assert!(pending.stage != Stage::InBacklog || self.backlog.is_queued(id));
-        }
+        assert!(self.iter().all(|it| it.due <= it.deadline), "a request waits beyond its deadline");
+        let held = self.iter().filter(|it| it.stage == Stage::Held).count();
+        let in_windows = Vec::from_iter(in_windows.iter().filter_map(|id| self.waiting.get(id)));
+        let are_held = in_windows.iter().all(|it| it.stage == Stage::Held);
+        assert!(are_held && in_windows.len() == held, "a request would be sent twice or never");
         self.iter().map(PendingRequest::bytes).sum()
     }
-
-    fn is_at(&self, id: u64, stage: Stage) -> bool {
-        self.get(id).is_some_and(|pending| pending.stage == stage)
-    }
-}
-
-/// Returns when it leaves at the latest.
-fn join_backlog(
-    cx: &mut Context,
-    backlog: &mut Backlog,
-    id: u64,
-    pending: &mut PendingRequest,
-) -> Instant {
-    backlog.push(id, Pace::of_writes_to(cx, pending.shard));
-    let due = cx.now.instant + LONGEST_BACKLOG.mul_f32(cx.random.f32());
-    (pending.stage, pending.due) = (Stage::InBacklog, pending.deadline.min(due));
-    pending.due
 }

@@ -1,21 +1,27 @@
 //! Keeps a shard's queue short by keeping its excess at the gateways, where refusing is cheap.
 //!
-//! There is no limit until a shard says that it is behind. Then this gateway has a [`Window`] of calls
-//! in flight to it, and the rest are *held*: objects take turns, and so do each object's callers. They
-//! are shed as any queue is, so a burst or a pause only delays them.
+//! A calm shard takes all that comes. One that is behind says so, and this gateway then has a [`Window`]
+//! of calls in flight to it. The rest are *held*, and go by rank. Within a rank objects take turns, and
+//! so do each object's callers. They are shed as any queue is, so a burst or a pause only delays them.
+//!
+//! Calls that a failure held up are *resumed* through the same window, which starts small for them. Sent
+//! all at once, they would stand in every queue of the node that took over, ahead of its own calls.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use roost_load::{Shedder, Window};
-use roost_types::collections::{FairLines, Line, Map};
+use roost_types::Context;
+use roost_types::cluster::MEMBERS;
+use roost_types::collections::Map;
 use roost_types::ids::ShardId;
-use roost_types::request::{Flow, Operation};
+use roost_types::request::{Operation, Rank};
 use roost_types::time::Instant;
 
+use super::held::HeldCalls;
 use super::pending::PendingRequest;
 
-/// A limit is lifted by a verdict that comes this long after the shard last said that it was behind.
+/// A window is lifted by a verdict that comes this long after the shard last said that it was behind.
 /// That is sooner than a shedder acts, so saying it once gets nothing refused.
 const LIFTED_AFTER: Duration = Duration::from_millis(400);
 /// Or by the time alone. A shard that is silent may be further behind than ever.
@@ -30,86 +36,93 @@ const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
 /// held call may wait longer.
 const CATCHES_UP_FOR: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_IN_CATCH_UP: Duration = Duration::from_secs(1);
-const SHED_EVERY: Duration = Duration::from_millis(25);
-pub(super) const LONGEST_HOLD: Duration = LONGEST_HOLD_IN_CATCH_UP.saturating_add(SHED_EVERY);
+const SHED_EVERY: Duration = Duration::from_millis(10);
+/// The calls that a gateway resumes in a second, if none meets a queue. It is twice its peak, so they
+/// clear in half the time that they took to gather.
+const RESUMED_PER_SECOND: f32 = 16_000.0;
+/// What a write takes beyond the network.
+const WORK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Windows {
-    /// No count is zero.
-    in_flight: Map<ShardId, u32>,
-    /// Those of them that passed a full window.
-    passing: Map<ShardId, u32>,
+    /// By shard.
+    places: Vec<Places>,
+    /// Empty while every shard is calm.
     limits: BTreeMap<ShardId, Limit>,
     /// When a call last waited for each shard to have a leader.
     leaderless: Map<ShardId, Instant>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Places {
+    in_flight: u32,
+    /// Those of them that passed a full window, or were resumed.
+    passing: u32,
+}
+
 struct Limit {
-    window: Window<Instant>,
+    grant: Grant,
+    /// When that began or was last confirmed.
     told: Instant,
     held_since_told: u32,
     /// What calls wait beyond the queue that their replies show, and when that was told.
     unseen: Option<(Duration, Instant)>,
-    /// It goes once the held calls have left.
-    is_lifted: bool,
-    /// By the hash of their object.
-    held: FairLines<u64, FairLines<Flow, VecDeque<Held>>>,
+    /// They go first and are never shed, since some may have been applied.
+    resumed: VecDeque<u64>,
+    held: HeldCalls,
     holds_since: Instant,
     shedder: Shedder<Instant>,
     shed_at: Instant,
 }
 
-pub(super) struct Held {
-    since: Instant,
-    pub id: u64,
-    pub pending: Box<PendingRequest>,
+enum Grant {
+    /// The shard has not said that it is behind. Resumed calls have so many places, and others need none.
+    Starting(u32),
+    Window(Window<Instant>),
+    /// The limit goes once its calls have left.
+    Lifted,
 }
 
 impl Windows {
     pub fn on_behind(&mut self, now: Instant, shard: ShardId, wait: Option<Duration>) {
-        let limit = self.limits.entry(shard).or_insert_with(|| Limit {
-            window: Window::new(now, count(&self.in_flight, shard)),
-            told: now,
-            held_since_told: 0,
-            unseen: None,
-            is_lifted: false,
-            held: FairLines::default(),
-            holds_since: now,
-            shedder: Shedder::default(),
-            shed_at: now,
-        });
-        (limit.told, limit.held_since_told, limit.is_lifted) = (now, 0, false);
+        let in_flight = places(&self.places, shard).in_flight;
+        let limit = self.limits.entry(shard).or_insert_with(|| Limit::new(now));
+        if !matches!(limit.grant, Grant::Window(_)) {
+            limit.grant = Grant::Window(Window::new(now, in_flight));
+        }
+        (limit.told, limit.held_since_told) = (now, 0);
         limit.unseen = wait.map(|wait| (wait, now)).or(limit.unseen);
     }
 
-    /// Whether calls have been held for the shard for longer than a pause would explain. They would
-    /// swamp its next leader too, so its window outlasts a change of leader.
-    pub fn has_excess(&self, now: Instant, shard: ShardId) -> bool {
-        let has_excess = |it: &Limit| !it.is_lifted && it.shedder.is_late(now);
-        self.limits.get(&shard).is_some_and(has_excess)
-    }
-
-    pub fn lift(&mut self, shard: ShardId) {
-        self.limits.entry(shard).and_modify(|limit| limit.is_lifted = true);
+    /// A window whose calls have been held for longer than a pause would explain outlasts its leader,
+    /// since they would swamp the next one too. Returns whether it was lifted.
+    pub fn on_leader_lost(&mut self, now: Instant, shard: ShardId) -> bool {
+        match self.limits.get_mut(&shard) {
+            Some(Limit { grant: Grant::Window(_), shedder, .. }) if shedder.is_late(now) => false,
+            Some(limit) => {
+                limit.grant = Grant::Lifted;
+                true
+            }
+            None => true,
+        }
     }
 
     /// The call is to wait for its shard to have a leader.
     pub fn on_leaderless(&mut self, now: Instant, pending: &mut PendingRequest) {
-        if !self.has_excess(now, pending.shard) {
+        if self.on_leader_lost(now, pending.shard) {
             self.leave(pending);
             self.leaderless.insert(pending.shard, now);
-            self.lift(pending.shard);
         } else if pending.in_flight.is_none_or(|(shard, _)| shard != pending.shard) {
             self.enter(now, pending);
         }
     }
 
-    pub fn is_limited(&self, shard: ShardId) -> bool {
-        self.limits.contains_key(&shard)
+    pub fn is_behind(&self, shard: ShardId) -> bool {
+        self.limits.get(&shard).is_some_and(|it| matches!(it.grant, Grant::Window(_)))
     }
 
-    /// Whether a new call may be sent. One whose object has no held calls may pass a full window, so
-    /// that a hot neighbour, which takes each place as it comes free, does not delay it.
+    /// Whether a new call may be sent. One whose object has no held calls of its rank or above may pass
+    /// a full window, so that a hot neighbour, which takes each place as it comes free, does not delay it.
     ///
     /// One that waited for a leader may have a place already. It keeps that, unless its shard is another now.
     pub fn admits(&mut self, pending: &mut PendingRequest) -> bool {
@@ -119,26 +132,44 @@ impl Windows {
         }
         self.leave(pending);
         let Some(limit) = self.limits.get(&pending.shard) else { return true };
-        if limit.held.is_empty() && limit.has_room(&self.in_flight, pending.shard) {
+        let Grant::Window(window) = &limit.grant else { return limit.held.is_empty() };
+        let Places { in_flight, passing } = places(&self.places, pending.shard);
+        if !limit.has_calls() && window.has_room(in_flight) {
             return true;
         }
-        let passing = count(&self.passing, pending.shard) + 1;
-        pending.is_passing = limit.window.has_room(passing * PLACES_PER_PASSING_CALL - 1)
-            && !limit.held.has_line(&pending.request.object.stable_hash());
+        // Among hundreds of gateways a window may have a single place.
+        let has_room = window.has_room((passing + 1) * PLACES_PER_PASSING_CALL - 1)
+            || passing == 0 && pending.request.rank >= Rank::High;
+        pending.is_passing = has_room && !limit.held.has_any_ahead_of(&pending.request);
         pending.is_passing
     }
 
     /// For a call that is not [admitted](Self::admits).
-    pub fn hold(&mut self, now: Instant, id: u64, pending: Box<PendingRequest>) {
+    pub fn hold(&mut self, now: Instant, id: u64, pending: &PendingRequest) {
         let limit = self.limits.get_mut(&pending.shard).expect("only a limit can be full");
         if limit.held.is_empty() {
             limit.holds_since = now;
             limit.shedder.on_empty();
         }
         limit.held_since_told += 1;
-        let (object, flow) = (pending.request.object.stable_hash(), pending.request.flow());
-        let held = Held { since: now, id, pending };
-        limit.held.join(object).join(flow).push_back(held);
+        limit.held.push(now, id, &pending.request);
+    }
+
+    /// For a call that a failure has held up.
+    pub fn resume(&mut self, cx: &Context, id: u64, pending: &mut PendingRequest) {
+        self.leave(pending);
+        let (now, shard) = (cx.now.instant, pending.shard);
+        let limit = self.limits.entry(shard).or_insert_with(|| Limit::new(now));
+        limit.resumed.push_back(id);
+        if !matches!(limit.grant, Grant::Lifted) {
+            return;
+        }
+        (limit.grant, limit.told) = (Grant::Starting(0), now);
+        let is_starting = |limit: &Limit| matches!(limit.grant, Grant::Starting(_));
+        let each = RESUMED_PER_SECOND / self.limits.values().filter(|it| is_starting(it)).count() as f32;
+        for (&shard, limit) in self.limits.iter_mut().filter(|(_, it)| is_starting(it)) {
+            limit.grant = Grant::Starting((each * write_time(cx, shard).as_secs_f32()).ceil() as u32);
+        }
     }
 
     /// Counts the call as in flight to its shard, until it [leaves](Self::leave).
@@ -148,88 +179,121 @@ impl Windows {
         }
         self.leave(pending);
         pending.in_flight = Some((pending.shard, now));
-        *self.in_flight.entry(pending.shard).or_default() += 1;
-        if pending.is_passing {
-            *self.passing.entry(pending.shard).or_default() += 1;
+        let index = pending.shard.0 as usize;
+        if self.places.len() <= index {
+            self.places.resize(index + 1, Places::default());
         }
+        self.places[index].in_flight += 1;
+        self.places[index].passing += u32::from(pending.is_passing);
     }
 
     pub fn leave(&mut self, pending: &mut PendingRequest) {
         let Some((shard, _)) = pending.in_flight.take() else { return };
-        uncount(&mut self.in_flight, shard);
-        if std::mem::take(&mut pending.is_passing) {
-            uncount(&mut self.passing, shard);
-        }
+        let places = &mut self.places[shard.0 as usize];
+        places.in_flight -= 1;
+        places.passing -= u32::from(std::mem::take(&mut pending.is_passing));
     }
 
     /// If the verdict is an answer, `queued` is how long the call waited at its owner.
     pub fn on_verdict(&mut self, now: Instant, pending: &PendingRequest, queued: Option<Duration>) {
         let Some((shard, sent)) = pending.in_flight else { return };
         let Some(limit) = self.limits.get_mut(&shard) else { return };
+        let Grant::Window(window) = &mut limit.grant else { return };
         if let Some(queued) = queued {
             let unseen = limit.unseen.filter(|&(_, at)| now - at < UNSEEN_WAIT_LASTS);
-            limit.window.on_answer(now - sent, queued + unseen.unwrap_or_default().0);
+            window.on_answer(now - sent, queued + unseen.unwrap_or_default().0);
         }
-        limit.window.review(now, count(&self.in_flight, shard));
-        limit.is_lifted |= now - limit.told >= LIFTED_AFTER;
+        window.review(now, places(&self.places, shard).in_flight);
+        if now - limit.told >= LIFTED_AFTER {
+            limit.grant = Grant::Lifted;
+        }
     }
 
-    /// A held call that may be sent now.
-    pub fn release(&mut self) -> Option<Held> {
-        let open =
-            self.limits.iter_mut().filter(|(shard, it)| it.has_room(&self.in_flight, **shard));
-        open.into_iter().find_map(|(_, limit)| limit.held.pop())
+    /// A call that may be sent now, unless it has ended, and whether it then counts as passing.
+    pub fn release(&mut self) -> Option<(u64, bool)> {
+        self.limits.iter_mut().find_map(|(&shard, limit)| {
+            let (resumed_go, held_go) = limit.room(places(&self.places, shard));
+            let is_passing = matches!(limit.grant, Grant::Starting(_));
+            let resumed = limit.resumed.pop_front_if(|_| resumed_go).map(|id| (id, is_passing));
+            resumed.or_else(|| Some((held_go.then(|| limit.held.pop())??, false)))
+        })
     }
 
     /// The held calls that are to be refused. If `is_short_of_memory`, a burst is not waited out.
-    pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<Held> {
+    pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<u64> {
         let mut late = Vec::new();
         self.limits.retain(|shard, limit| {
-            let are_few = (1..=FEW_HELD).contains(&limit.held_since_told);
-            let silence = if are_few { LIFTED_AFTER } else { LIFTED_IN_SILENCE_AFTER };
-            limit.is_lifted |= now - limit.told >= silence;
-            if !limit.held.is_empty() && now >= limit.shed_at {
+            let silence = match (&limit.grant, limit.held_since_told) {
+                (Grant::Starting(_), _) | (_, 1..=FEW_HELD) => LIFTED_AFTER,
+                _ => LIFTED_IN_SILENCE_AFTER,
+            };
+            if now - limit.told >= silence {
+                limit.grant = Grant::Lifted;
+            }
+            if limit.has_calls() && now >= limit.shed_at {
                 limit.shed_at = now + SHED_EVERY;
-                if limit.shedder.sheds(now, now - limit.holds_since) || is_short_of_memory {
+                let delay = if limit.held.is_empty() { Duration::ZERO } else { now - limit.holds_since };
+                if limit.shedder.sheds(now, delay) || is_short_of_memory {
                     let catches_up = !is_short_of_memory
                         && self.leaderless.get(shard).is_some_and(|&at| now - at < CATCHES_UP_FOR);
-                    let is_late = |held: &Held| match catches_up {
-                        true => now - held.since >= LONGEST_HOLD_IN_CATCH_UP,
-                        false => roost_load::is_late(now - held.since),
-                    };
-                    limit.held.take_late(&is_late, &mut late);
+                    let least = if catches_up { LONGEST_HOLD_IN_CATCH_UP } else { Duration::ZERO };
+                    limit.held.take_late(now, least, &mut late);
                 }
             }
-            !(limit.is_lifted && limit.held.is_empty())
+            limit.has_calls() || matches!(limit.grant, Grant::Window(_))
         });
         late
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let holding = self.limits.iter().filter(|(_, limit)| !limit.held.is_empty());
-        let due = holding.map(|(&shard, limit)| match limit.has_room(&self.in_flight, shard) {
-            true => Instant::default(),
-            false => limit.shed_at,
+        let holding = self.limits.iter().filter(|(_, limit)| limit.has_calls());
+        let due = holding.map(|(&shard, limit)| {
+            let (resumed_go, held_go) = limit.room(places(&self.places, shard));
+            let is_ready = resumed_go && !limit.resumed.is_empty() || held_go && !limit.held.is_empty();
+            if is_ready { Instant::default() } else { limit.shed_at }
         });
         due.min()
     }
 
-    /// `others` are all the gateway's requests that are not held. Returns the memory that the held pin.
-    pub fn validate<'a>(&self, others: impl Iterator<Item = &'a PendingRequest>) -> usize {
-        let mut in_flight = Map::<ShardId, u32>::default();
-        for (shard, _) in others.filter_map(|pending| pending.in_flight) {
-            *in_flight.entry(shard).or_default() += 1;
+    /// `requests` are all of the gateway's. Returns those that wait here, and some that have ended.
+    pub fn validate<'a>(&self, requests: impl Iterator<Item = &'a PendingRequest>) -> Vec<u64> {
+        let mut expected = vec![Places::default(); self.places.len()];
+        for (pending, (shard, _)) in requests.filter_map(|it| Some((it, it.in_flight?))) {
+            expected[shard.0 as usize].in_flight += 1;
+            expected[shard.0 as usize].passing += u32::from(pending.is_passing);
         }
-        assert!(in_flight == self.in_flight, "a call that has ended holds a place in its window");
-        assert!(self.passing.iter().all(|(&shard, &it)| it <= count(&in_flight, shard)));
-        let lines = self.limits.values().flat_map(|it| it.held.lines()).flat_map(FairLines::lines);
-        lines.flatten().map(|held| held.pending.bytes()).sum()
+        assert!(expected == self.places, "a call that has ended holds a place in its window");
+        let limits = self.limits.values();
+        limits.flat_map(|it| it.resumed.iter().copied().chain(it.held.ids())).collect()
     }
 }
 
 impl Limit {
-    fn has_room(&self, in_flight: &Map<ShardId, u32>, shard: ShardId) -> bool {
-        self.is_lifted || self.window.has_room(count(in_flight, shard))
+    fn new(now: Instant) -> Self {
+        Self {
+            grant: Grant::Lifted,
+            told: now,
+            held_since_told: 0,
+            unseen: None,
+            resumed: VecDeque::new(),
+            held: HeldCalls::default(),
+            holds_since: now,
+            shedder: Shedder::default(),
+            shed_at: now,
+        }
+    }
+
+    fn has_calls(&self) -> bool {
+        !self.resumed.is_empty() || !self.held.is_empty()
+    }
+
+    /// Whether there is room for a resumed call, and for a held one.
+    fn room(&self, Places { in_flight, passing }: Places) -> (bool, bool) {
+        match &self.grant {
+            Grant::Starting(places) => (passing < *places, true),
+            Grant::Window(window) => (window.has_room(in_flight), window.has_room(in_flight)),
+            Grant::Lifted => (true, true),
+        }
     }
 }
 
@@ -238,14 +302,14 @@ fn needs_place(pending: &PendingRequest) -> bool {
     !matches!(pending.request.operation, Operation::Place(_))
 }
 
-fn count(in_flight: &Map<ShardId, u32>, shard: ShardId) -> u32 {
-    in_flight.get(&shard).copied().unwrap_or_default()
+fn places(all: &[Places], shard: ShardId) -> Places {
+    all.get(shard.0 as usize).copied().unwrap_or_default()
 }
 
-fn uncount(counts: &mut Map<ShardId, u32>, shard: ShardId) {
-    let count = counts.get_mut(&shard).expect("it was counted as it entered");
-    *count -= 1;
-    if *count == 0 {
-        counts.remove(&shard);
-    }
+/// With two members lost, a commit waits for the furthest.
+fn write_time(cx: &Context, shard: ShardId) -> Duration {
+    let (map, site) = (&cx.map, cx.map.shard_site(shard));
+    let furthest = map.site(site).nearest.iter().take(MEMBERS - 1).next_back();
+    let commit = furthest.map_or(Duration::ZERO, |&furthest| map.rtt(site, furthest));
+    map.rtt(cx.site(), site) + commit + WORK
 }

@@ -177,11 +177,12 @@ impl FairQueue {
 
     /// Takes a request that is to be refused: from the flow that `arrival` is about to join, or
     /// else from the front. Time before `held_until` was spent behind timers, and is no overload.
+    /// One of a high priority is refused only after the longest wait.
     pub fn pop_late(
         &mut self,
-        now: Instant,
-        held_until: Instant,
+        (now, held_until): (Instant, Instant),
         arrival: Option<&Delivery>,
+        is_high: impl Fn(&Delivery) -> bool,
     ) -> Option<(WaitingRequest, Excess)> {
         let first = self.plain.front();
         if first.is_some_and(|first| now - first.since >= SPLIT_AFTER || self.has_reads_out()) {
@@ -193,7 +194,7 @@ impl FairQueue {
         split.turn_round(&self.reading);
         let flows = [arrival.map(|it| it.request.flow()), split.round.front().copied()];
         let late =
-            flows.into_iter().flatten().find_map(|it| split.pop_late(it, now, held_until))?;
+            flows.into_iter().flatten().find_map(|it| split.pop_late(it, now, held_until, &is_high))?;
         self.join_if_empty();
         Some(late)
     }
@@ -286,6 +287,7 @@ impl Split {
         flow: Flow,
         now: Instant,
         held_until: Instant,
+        is_high: impl Fn(&Delivery) -> bool,
     ) -> Option<(WaitingRequest, Excess)> {
         let queue = self.flows.get_mut(&flow)?;
         let since = queue.waiting.front()?.since;
@@ -297,7 +299,7 @@ impl Split {
         if now - since >= LONGEST_WAIT_IN_ALL {
             // Nothing is being served, so only this lets an operator's order come to the front.
             queue.debt += QUANTUM;
-        } else if !shedder.sheds(now, delay) && delay < LONGEST_WAIT {
+        } else if (!shedder.sheds(now, delay) || is_high(&queue.waiting[0].delivery)) && delay < LONGEST_WAIT {
             return None;
         }
         Some((self.pop(flow)?, excess))
@@ -368,7 +370,8 @@ mod tests {
         }
 
         fn shed(&mut self, arrival: Option<&Delivery>) {
-            while let Some((late, excess)) = self.queue.pop_late(self.now, Instant(0), arrival) {
+            let is_high = |it: &Delivery| it.request.caller == Caller::User("payer".to_owned());
+            while let Some((late, excess)) = self.queue.pop_late((self.now, Instant(0)), arrival, is_high) {
                 self.refused.push((user_of(&late), excess));
             }
         }
@@ -431,6 +434,20 @@ mod tests {
         }
         assert!(server.queue.iter().all(|it| server.now - it.since < 110 * MS));
         assert!(server.refused.iter().all(|(_, excess)| *excess == Excess::OfAll));
+    }
+
+    #[test]
+    fn a_call_of_a_high_priority_is_not_shed_with_the_crowd() {
+        let (mut server, mut paid) = (Server::default(), 0);
+        for tick in 0..3500 {
+            (0..3).for_each(|nth| server.ask(&format!("user{}", 3 * tick + nth)));
+            if tick % 300 == 0 && tick < 3000 {
+                server.ask("payer");
+            }
+            paid += u32::from(server.serve(|_| MS / 20).is_some_and(|it| it == "payer"));
+            server.now = server.now + MS;
+        }
+        assert!(paid == 10 && server.refused.len() > 5000, "{paid} were served");
     }
 
     #[test]

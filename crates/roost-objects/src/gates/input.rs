@@ -61,11 +61,11 @@ impl InputGate {
     pub fn pop_late(
         &mut self,
         queue: &mut FairQueue,
-        now: Instant,
-        held_until: Instant,
+        times: (Instant, Instant),
         arrival: Option<&Delivery>,
+        is_high: impl Fn(&Delivery) -> bool,
     ) -> Option<Refused> {
-        let (late, excess) = queue.pop_late(now, held_until, arrival)?;
+        let (late, excess) = queue.pop_late(times, arrival, is_high)?;
         Some((self.leave(late).reply_to, excess))
     }
 
@@ -194,7 +194,7 @@ mod tests {
             (InputGate::default(), FairQueue::default(), FairQueue::default());
         assert_eq!(fill(&mut gate, &mut hot, |_| "greedy".into()), (2048, Excess::OfFlow));
         // The queue is split by caller once a request has waited a little.
-        assert!(gate.pop_late(&mut hot, START + Duration::from_millis(5), START, None).is_none());
+        assert!(gate.pop_late(&mut hot, (START + Duration::from_millis(5), START), None, |_| false).is_none());
         assert_eq!(fill(&mut gate, &mut hot, |nth| format!("user{nth}")), (1024, Excess::OfAll));
         assert_eq!(fill(&mut gate, &mut quiet, |_| "ann".into()).0, SHORT_QUEUE);
         gate.validate([&hot, &quiet].into_iter());
@@ -205,7 +205,7 @@ mod tests {
         let (mut gate, mut queue) = (InputGate::default(), FairQueue::default());
         let full = fill(&mut gate, &mut queue, |_| "ann".into());
         assert!(gate.dequeue(&mut queue).is_some());
-        while gate.pop_late(&mut queue, START + LONGEST_WAIT, START, None).is_some() {}
+        while gate.pop_late(&mut queue, (START + LONGEST_WAIT, START), None, |_| false).is_some() {}
         assert_eq!(fill(&mut gate, &mut queue, |_| "ann".into()), full);
     }
 

@@ -58,6 +58,22 @@ pub enum Rank {
     HighUnderWay,
 }
 
+impl Rank {
+    pub const ALL: [Self; 5] = [Self::Low, Self::New, Self::UnderWay, Self::High, Self::HighUnderWay];
+
+    /// How long its calls may wait in a queue that stands. So the highest rank that is being refused
+    /// sets the queue's length, and those above it pass.
+    pub const fn allowed_wait(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Low => 10,
+            Self::New => 20,
+            Self::UnderWay => 40,
+            Self::High => 200,
+            Self::HighUnderWay => 400,
+        })
+    }
+}
+
 impl Request {
     /// With nothing that is optional.
     pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {

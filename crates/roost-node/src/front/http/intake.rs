@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
-use roost_load::{DoorShedder, SHORT_WAIT};
+use roost_core::request::Rank;
+use roost_load::DoorShedder;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -76,7 +77,7 @@ impl<S: AsyncRead + Unpin> Intake<S> {
     fn hand_on_oldest(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
         let Some((arrived, bytes)) = self.ahead.front_mut() else { return false };
         let (now, count) = (Instant::now(), bytes.len().min(buffer.remaining()));
-        let is_late = self.shedder.sheds_beyond(now, now - *arrived, SHORT_WAIT / 2);
+        let is_late = self.shedder.sheds_beyond(now, now - *arrived, Rank::Low.allowed_wait());
         self.place.set_standing_wait(if is_late { now - *arrived } else { Duration::ZERO });
         buffer.put_slice(&bytes[..count]);
         bytes.advance(count);
@@ -197,7 +198,7 @@ mod tests {
         let flood = vec![0; 100 * PORTION_BYTES];
         let (mut intake, mut shed) = (intake_of(&flood, 64 << 20), 0);
         while intake.read(&mut [0; PORTION_BYTES]).await.unwrap() > 0 {
-            match intake.place.standing_wait() > SHORT_WAIT {
+            match intake.place.standing_wait() > Rank::New.allowed_wait() {
                 true => shed += 1,
                 false => tokio::time::advance(each).await,
             }

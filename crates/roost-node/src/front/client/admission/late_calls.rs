@@ -2,14 +2,13 @@
 //!
 //! A call waits in two queues before the core sees it: its connection's intake, where one client's
 //! flood stands, and the run queue, where a crowd's does. Nothing is refused until one of them stands.
-//! From then on each rank has a wait beyond which its calls are refused, so the lowest rank that is
-//! being refused sets the queue's length, and higher ones pass.
+//! From then on each rank has a wait beyond which its calls are refused.
 
 use std::time::Duration;
 
 use roost_core::request::Rank;
 use roost_core::time::Instant;
-use roost_load::{DoorShedder, SHORT_WAIT};
+use roost_load::DoorShedder;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
 /// One in this many late calls is served whatever its rank, so that no rank starves.
@@ -38,7 +37,7 @@ impl LateCalls {
         // serves calls for a while and refuses the rest, so the thread is never left idle.
         let pass = if self.is_sampling { now - self.sample_began } else { Duration::ZERO };
         let wait = if self.shedder.is_standing(now) { pass } else { pass.max(self.wait) };
-        let allowed = allowed_wait(rank);
+        let allowed = rank.allowed_wait();
         if !self.shedder.sheds_beyond(now, wait, allowed) && in_intake <= allowed {
             return true;
         }
@@ -73,21 +72,11 @@ impl LateCalls {
     }
 }
 
-fn allowed_wait(rank: Rank) -> Duration {
-    match rank {
-        Rank::Low => SHORT_WAIT / 2,
-        Rank::New => SHORT_WAIT,
-        Rank::UnderWay => SHORT_WAIT * 2,
-        Rank::High => SHORT_WAIT * 10,
-        Rank::HighUnderWay => SHORT_WAIT * 20,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const RANKS: [Rank; 5] = [Rank::Low, Rank::New, Rank::UnderWay, Rank::High, Rank::HighUnderWay];
+    const SHORT_WAIT: Duration = Rank::New.allowed_wait();
     const ANSWER: Duration = Duration::from_micros(100);
     const REFUSAL: Duration = Duration::from_micros(5);
 
@@ -119,7 +108,7 @@ mod tests {
                 (self.now, self.taken) = (began, began);
                 assert!(self.door.begin_sample(began));
                 for rank in calls {
-                    let is_served = self.door.admits(self.now, RANKS[rank], Duration::ZERO);
+                    let is_served = self.door.admits(self.now, Rank::ALL[rank], Duration::ZERO);
                     self.now = self.now + if is_served { ANSWER } else { REFUSAL };
                     *if is_served { &mut self.served[rank] } else { &mut self.refused[rank] } += 1;
                 }
@@ -149,7 +138,7 @@ mod tests {
         let mut thread = Thread::default();
         thread.run(1, [0, 100_000, 0, 0, 0]);
         thread.run(20, [0, 115_000, 0, 200, 200]);
-        assert!(thread.longest_pass > allowed_wait(Rank::HighUnderWay));
+        assert!(thread.longest_pass > Rank::HighUnderWay.allowed_wait());
         assert_eq!(thread.refused[3..], [0; 2]);
     }
 
