@@ -19,6 +19,7 @@ export interface Problem {
   retryable: boolean;
   outcome: Outcome;
   version?: number;
+  elsewhere?: string;
 }
 
 export const UNAUTHORIZED = 401;
@@ -36,6 +37,8 @@ export class RoostError extends Error {
   readonly outcome: Outcome;
   /** The version at which the object refused. */
   readonly version: number | undefined;
+  /** The URL of a calm neighbour of a gateway that is too busy. */
+  readonly elsewhere: string | undefined;
 
   constructor(problem: Problem, options?: ErrorOptions) {
     super(`${problem.code}: ${problem.detail}`, options);
@@ -45,6 +48,7 @@ export class RoostError extends Error {
     this.retryable = problem.retryable;
     this.outcome = problem.outcome;
     this.version = problem.version;
+    this.elsewhere = typeof problem.elsewhere === "string" ? problem.elsewhere : undefined;
   }
 
   /**

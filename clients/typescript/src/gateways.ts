@@ -106,6 +106,7 @@ export class Gateways {
     const progress: Progress = { signal, deadline, failures: 0, minStayMs: 0 };
     let firstStamp: bigint | undefined;
     let restamps = 0;
+    let wasSentOn = false;
     let mayAskTime = request.isLargeWrite;
     let token: string | undefined;
     for (;;) {
@@ -149,7 +150,10 @@ export class Gateways {
       if (error.retryable && !overloaded && !dismissed && !socketBroke) this.abandon(gateway.url);
       // So that a call makes few copies, and a long upload that silences every gateway gets through.
       if (dismissed) progress.minStayMs = Math.max(FIRST_STAY_MS, 4 * progress.minStayMs);
-      const waitMs = backoffMs(progress.failures++) + (overloaded ? retryAfterMs : 0);
+      // Only once, so that no call goes round.
+      const goesOn: boolean = overloaded && !wasSentOn && this.#turnTo(error.elsewhere, gateway);
+      wasSentOn ||= goesOn;
+      const waitMs = backoffMs(progress.failures++) + (overloaded && !goesOn ? retryAfterMs : 0);
       verdict = verdict?.outcome === "unknown" ? afterDoubt(error) : error;
       if (!error.retryable || performance.now() + waitMs >= deadline) throw verdict;
       await sleep(waitMs, signal);
@@ -158,6 +162,15 @@ export class Gateways {
 
   get #inUse(): LivenessProbe {
     return this.#all[this.#index] as LivenessProbe;
+  }
+
+  /** Only to one of the client's own gateways, so that no answer can send a token elsewhere. */
+  #turnTo(neighbour: string | undefined, full: LivenessProbe): boolean {
+    const index = this.#all.findIndex(({ url }) => url === neighbour?.replace(/\/$/, ""));
+    if (index < 0 || this.#all[index] === full) return false;
+    this.#failback.postpone();
+    if (full === this.#inUse) this.#index = index;
+    return true;
   }
 
   #replace(suspect: LivenessProbe): Promise<void> {

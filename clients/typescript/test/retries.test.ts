@@ -76,6 +76,19 @@ test("overload is waited out at the same gateway", async (t) => {
   assert.deepEqual([busy.requests.length, spare.requests.length], [2, 0]);
 });
 
+test("calls go to the neighbour that a busy gateway names, if the client knows it", async (t) => {
+  const serving = () => gatewayDeafToProbes(t, answer(null, 1));
+  const [next, calm, stranger] = [await serving(), await serving(), await serving()];
+  const naming = ({ url }: { url: string }) => problem(429, "unknown", { elsewhere: url });
+  const full = await gatewayDeafToProbes(t, naming(stranger), naming(calm));
+  const log = logAt(full, next, calm);
+  await log.call("append");
+  await log.call("append");
+  const counts = [full, next, calm, stranger].map(({ requests }) => requests.length);
+  assert.deepEqual(counts, [2, 0, 2, 0]);
+  assert.equal(keyOf(calm.requests[0] ?? {}), keyOf(full.requests[0] ?? {}));
+});
+
 test("a call to a silent gateway ends at its timeout or its signal", async (t) => {
   const silent = await fakeGateway(t, () => {});
   const hasty = new Roost({ gateways: [silent.url], timeoutMs: 50 }).object("log", "a");

@@ -29,6 +29,8 @@ pub struct Problem {
     pub version: Option<u64>,
     #[serde(default, deserialize_with = "whole_seconds")]
     pub retry_after: Option<Duration>,
+    /// The URL of a calm neighbour of a gateway that is too busy.
+    pub elsewhere: Option<String>,
 }
 
 fn whole_seconds<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Option<Duration>, D::Error> {
@@ -59,6 +61,7 @@ impl Problem {
             outcome: Outcome::Unknown,
             version: None,
             retry_after: None,
+            elsewhere: None,
         }
     }
 }

@@ -381,6 +381,12 @@ impl Node {
         shards.can_spare_this_node(cx, |peer| !router.is_out(cx, peer))
     }
 
+    /// The node is refusing clients for want of time. Returns the neighbours that have some, which it
+    /// knows once it has said so for a moment.
+    pub fn on_door_full(&mut self) -> Vec<roost_types::ids::NodeId> {
+        self.router.on_door_full(&self.cx)
+    }
+
     pub fn refounding(&mut self, joining: &mut Joining) -> Option<MapChange> {
         joining.refounding(&self.cx, &mut self.shards)
     }

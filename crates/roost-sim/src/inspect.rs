@@ -63,6 +63,12 @@ impl Sim {
         self.machines[id.0 as usize].process.as_ref().map(|process| &process.node)
     }
 
+    /// Tells the node that it is refusing clients. Returns the neighbours that it would name to them.
+    pub fn fill_door(&mut self, id: NodeId) -> Vec<NodeId> {
+        let process = self.machines[id.0 as usize].process.as_mut();
+        process.expect("the node is running").node.on_door_full()
+    }
+
     /// The sum of a counter over the running nodes.
     pub fn total(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
         self.nodes().filter_map(|id| self.core(id)).map(|it| counter(&it.context().counters)).sum()

@@ -106,5 +106,6 @@ fn replaced() -> Error {
         outcome: Outcome::NotApplied,
         version: None,
         retry_after: None,
+        elsewhere: None,
     })
 }

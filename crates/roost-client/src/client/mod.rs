@@ -109,9 +109,9 @@ impl Client {
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
         let attempt = |gateway| async move {
             let Gateway { allowance, .. }: &Gateway = gateway;
-            allowance.take()?;
+            allowance.take((call.class, call.method))?;
             let reply = self.call_at(gateway, call).await;
-            allowance.settle(reply.as_ref().err());
+            allowance.settle((call.class, call.method), reply.as_ref().err());
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);

@@ -56,6 +56,8 @@ pub(crate) struct Retries<'a> {
     /// An attempt outlasts the deadline for as long as its gateway is alive.
     pub is_held: bool,
     in_doubt: bool,
+    /// A busy gateway has sent it on. Only one may, so that no call goes round.
+    was_sent_on: bool,
 }
 
 impl<'a> Retries<'a> {
@@ -75,6 +77,7 @@ impl<'a> Retries<'a> {
             upload_bytes: 0,
             is_held: false,
             in_doubt: false,
+            was_sent_on: false,
         }
     }
 
@@ -187,6 +190,10 @@ impl<'a> Retries<'a> {
                 Some(if untried_gateway { Duration::ZERO } else { self.back_off(None) })
             }
             Error::Problem(problem) if problem.retryable => {
+                if let Some(turn) = self.turn_of_neighbour(problem) {
+                    (self.turn, self.was_sent_on) = (turn, true);
+                    return Some(Duration::ZERO);
+                }
                 // Another gateway may have a path to the owner, but cannot make it less busy.
                 if problem.status != Problem::OVERLOADED {
                     self.turn += 1;
@@ -195,6 +202,17 @@ impl<'a> Retries<'a> {
             }
             _ => None,
         }
+    }
+
+    /// Only among the client's own gateways, so that no answer can send a token elsewhere.
+    fn turn_of_neighbour(&self, problem: &Problem) -> Option<usize> {
+        let url = problem.elsewhere.as_ref().filter(|_| !self.was_sent_on)?.trim_end_matches('/');
+        let Shared { gateways, lanes, .. } = self.client;
+        let count = gateways.all.len();
+        (self.turn + 1..self.turn + count).find(|&turn| {
+            let gateway = &gateways.all[lanes.gateway(self.lane, turn, count)];
+            gateway.endpoint.url == url && !gateway.is_shunned()
+        })
     }
 
     /// Jitter keeps callers that were turned away together from coming back together.

@@ -61,6 +61,21 @@ async fn an_overloaded_gateway_is_left_alone_for_as_long_as_it_asks() {
 }
 
 #[tokio::test]
+async fn a_call_goes_to_the_neighbour_that_a_busy_gateway_names_if_the_client_knows_it() {
+    let naming = |other: &Gateway| {
+        let (status, body) = busy("unknown");
+        (status, body.replacen('{', &format!("{{\"elsewhere\":\"{}\",", other.url), 1))
+    };
+    let start = || Gateway::start(vec![success(1)]);
+    let (next, calm, stranger) = tokio::join!(start(), start(), start());
+    let full = Gateway::start(vec![naming(&stranger), naming(&calm)]).await;
+    let client = Client::builder([&full.url, &next.url, &calm.url]).build().unwrap();
+    client.object("log", "l").call::<()>("append", &()).await.unwrap();
+    assert_eq!([&full, &next, &stranger].map(|it| it.writes().len()), [2, 0, 0]);
+    assert_eq!(calm.writes(), full.writes()[..1]);
+}
+
+#[tokio::test]
 async fn not_applied_is_never_reported_after_an_attempt_that_may_have_applied() {
     let gateway = Gateway::start(vec![problem(503, "unknown"), problem(401, "not_applied")]).await;
     let error = gateway.client().object("log", "l").call::<()>("append", &()).await.unwrap_err();

@@ -51,6 +51,8 @@ pub(super) struct Balance {
     brought: Vec<(ShardId, u32)>,
     reviewed: Instant,
     was_behind: bool,
+    /// When it last refused clients for want of time.
+    door_full_at: Option<Instant>,
     /// As in its [`Load`], smoothed.
     needed: f32,
     withheld: f32,
@@ -79,6 +81,13 @@ impl Balance {
     /// One of this node's shards has told a gateway so.
     pub fn on_behind(&mut self) {
         self.was_behind = true;
+    }
+
+    /// Returns the neighbours that have lately said that they are calm.
+    pub fn on_door_full(&mut self, now: Instant) -> Vec<NodeId> {
+        self.door_full_at = Some(now);
+        let reports = self.neighbours.values().map(|it| it.0);
+        reports.filter(|it| it.strain == Strain::Calm).map(|it| it.node).collect()
     }
 
     pub fn on_report(&mut self, cx: &Context, report: BalanceReport) {
@@ -114,7 +123,10 @@ impl Balance {
         let takers = if must_act { self.takers() } else { Vec::new() };
         self.offered = takers.first().map(|&(shard, _)| shard);
         cx.spreading = Spreading { takers, barred: self.barred() };
-        self.report(cx, out, shards, strain);
+        // Giving a shard away would not empty its door, but neighbours must send it no client, and say
+        // whether they can take its own.
+        let is_door_full = self.door_full_at.is_some_and(|at| now - at < REPORT_LASTS);
+        self.report(cx, out, shards, if is_door_full { strain.max(Strain::Slow) } else { strain });
     }
 
     fn smooth(&mut self, load: Load) {

@@ -14,8 +14,8 @@ use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
-    AttemptId, Delivery, Location, Operation, Problem, Rank, Reply, ReplyTo, Request, Response, SendTime,
-    TRY_BITS, Verdict, is_long_pause,
+    AttemptId, Delivery, Location, Operation, Problem, Rank, Reply, ReplyTo, Request, Response,
+    SendTime, TRY_BITS, Verdict, is_long_pause,
 };
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
 use roost_types::wire::{Address, Message};
@@ -309,7 +309,10 @@ impl Gateway {
                 let skew = time.0.wrapping_sub(cx.now.wall.0) as i64;
                 self.skews.insert(pending.shard, (skew, now));
             }
-            Verdict::Declined(_) | Verdict::OverShare | Verdict::Unknown { .. } | Verdict::Postponed { .. } => {}
+            Verdict::Declined(_)
+            | Verdict::OverShare
+            | Verdict::Unknown { .. }
+            | Verdict::Postponed { .. } => {}
         }
     }
 

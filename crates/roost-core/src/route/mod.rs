@@ -106,6 +106,13 @@ impl Router {
         self.dispatcher.balance.on_load(cx, out, shards, load);
     }
 
+    /// Returns the calm neighbours.
+    pub fn on_door_full(&mut self, cx: &Context) -> Vec<NodeId> {
+        let mut calm = self.dispatcher.balance.on_door_full(cx.now.instant);
+        calm.retain(|&node| self.dispatcher.is_responsive(cx, node));
+        calm
+    }
+
     pub fn on_balance(&mut self, cx: &Context, report: BalanceReport) {
         self.dispatcher.balance.on_report(cx, report);
     }

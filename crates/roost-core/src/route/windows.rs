@@ -166,9 +166,11 @@ impl Windows {
         }
         (limit.grant, limit.told) = (Grant::Starting(0), now);
         let is_starting = |limit: &Limit| matches!(limit.grant, Grant::Starting(_));
-        let each = RESUMED_PER_SECOND / self.limits.values().filter(|it| is_starting(it)).count() as f32;
+        let each =
+            RESUMED_PER_SECOND / self.limits.values().filter(|it| is_starting(it)).count() as f32;
         for (&shard, limit) in self.limits.iter_mut().filter(|(_, it)| is_starting(it)) {
-            limit.grant = Grant::Starting((each * write_time(cx, shard).as_secs_f32()).ceil() as u32);
+            limit.grant =
+                Grant::Starting((each * write_time(cx, shard).as_secs_f32()).ceil() as u32);
         }
     }
 
@@ -232,7 +234,8 @@ impl Windows {
             }
             if limit.has_calls() && now >= limit.shed_at {
                 limit.shed_at = now + SHED_EVERY;
-                let delay = if limit.held.is_empty() { Duration::ZERO } else { now - limit.holds_since };
+                let delay =
+                    if limit.held.is_empty() { Duration::ZERO } else { now - limit.holds_since };
                 if limit.shedder.sheds(now, delay) || is_short_of_memory {
                     let catches_up = !is_short_of_memory
                         && self.leaderless.get(shard).is_some_and(|&at| now - at < CATCHES_UP_FOR);
@@ -249,7 +252,8 @@ impl Windows {
         let holding = self.limits.iter().filter(|(_, limit)| limit.has_calls());
         let due = holding.map(|(&shard, limit)| {
             let (resumed_go, held_go) = limit.room(places(&self.places, shard));
-            let is_ready = resumed_go && !limit.resumed.is_empty() || held_go && !limit.held.is_empty();
+            let is_ready =
+                resumed_go && !limit.resumed.is_empty() || held_go && !limit.held.is_empty();
             if is_ready { Instant::default() } else { limit.shed_at }
         });
         due.min()

@@ -122,9 +122,25 @@ pub struct Problem {
     /// What a refused stamp should have been.
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<Timestamp>,
+    #[serde(flatten)]
+    advice: Option<Box<Advice>>,
+}
+
+/// What few problems have.
+#[derive(Clone, Debug, Serialize)]
+struct Advice {
     /// A 405's `Allow`.
     #[serde(skip)]
-    allowed: Option<Box<str>>,
+    allowed: Option<String>,
+    /// The URL of a calm neighbour of a full gateway.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    elsewhere: Option<String>,
+}
+
+impl Advice {
+    fn allowing(methods: &str) -> Option<Box<Self>> {
+        Some(Box::new(Self { allowed: Some(methods.into()), elsewhere: None }))
+    }
 }
 
 impl Problem {
@@ -139,7 +155,7 @@ impl Problem {
             version: None,
             retry_after: None,
             time: None,
-            allowed: None,
+            advice: None,
         }
     }
 
@@ -149,12 +165,12 @@ impl Problem {
 
     pub fn wrong_method(allowed: &str) -> Self {
         let detail = format!("this path takes {allowed}");
-        Self { allowed: Some(allowed.into()), ..Self::new(405, "wrong_method", detail) }
+        Self { advice: Advice::allowing(allowed), ..Self::new(405, "wrong_method", detail) }
     }
 
     pub fn not_read_only() -> Self {
         let detail = "this method writes, so it cannot be read or watched";
-        Self { allowed: Some("POST".into()), ..Self::new(405, "not_read_only", detail) }
+        Self { advice: Advice::allowing("POST"), ..Self::new(405, "not_read_only", detail) }
     }
 
     pub fn overloaded() -> Self {
@@ -172,6 +188,12 @@ impl Problem {
     #[must_use]
     pub fn with_retry_after(self, seconds: u8) -> Self {
         Self { retry_after: Some(seconds).filter(|&seconds| seconds > 1), ..self }
+    }
+
+    #[must_use]
+    pub fn naming(self, neighbour: Option<String>) -> Self {
+        let advice = neighbour.map(|url| Box::new(Advice { allowed: None, elsewhere: Some(url) }));
+        Self { advice, ..self }
     }
 
     /// For an error that the object did not give. An earlier send under the same key may have applied,
@@ -272,7 +294,9 @@ impl From<Problem> for Response {
         }
         let advice = match problem.status {
             401 => Some((Name::WwwAuthenticate, "Bearer")),
-            405 => problem.allowed.as_deref().map(|allowed| (Name::Allow, allowed)),
+            405 => {
+                problem.advice.as_ref().and_then(|it| Some((Name::Allow, it.allowed.as_deref()?)))
+            }
             415 => Some((Name::AcceptEncoding, "identity")),
             _ => None,
         };

@@ -24,6 +24,7 @@ mod outcomes;
 mod overdue_turns;
 mod padded_keys;
 mod pings;
+mod priorities;
 mod protocols;
 mod readiness;
 mod restarts;

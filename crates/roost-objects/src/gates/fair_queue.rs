@@ -193,8 +193,10 @@ impl FairQueue {
         let split = self.split.as_mut()?;
         split.turn_round(&self.reading);
         let flows = [arrival.map(|it| it.request.flow()), split.round.front().copied()];
-        let late =
-            flows.into_iter().flatten().find_map(|it| split.pop_late(it, now, held_until, &is_high))?;
+        let late = flows
+            .into_iter()
+            .flatten()
+            .find_map(|it| split.pop_late(it, now, held_until, &is_high))?;
         self.join_if_empty();
         Some(late)
     }
@@ -299,7 +301,9 @@ impl Split {
         if now - since >= LONGEST_WAIT_IN_ALL {
             // Nothing is being served, so only this lets an operator's order come to the front.
             queue.debt += QUANTUM;
-        } else if (!shedder.sheds(now, delay) || is_high(&queue.waiting[0].delivery)) && delay < LONGEST_WAIT {
+        } else if (!shedder.sheds(now, delay) || is_high(&queue.waiting[0].delivery))
+            && delay < LONGEST_WAIT
+        {
             return None;
         }
         Some((self.pop(flow)?, excess))
@@ -371,7 +375,9 @@ mod tests {
 
         fn shed(&mut self, arrival: Option<&Delivery>) {
             let is_high = |it: &Delivery| it.request.caller == Caller::User("payer".to_owned());
-            while let Some((late, excess)) = self.queue.pop_late((self.now, Instant(0)), arrival, is_high) {
+            while let Some((late, excess)) =
+                self.queue.pop_late((self.now, Instant(0)), arrival, is_high)
+            {
                 self.refused.push((user_of(&late), excess));
             }
         }

@@ -194,7 +194,10 @@ mod tests {
             (InputGate::default(), FairQueue::default(), FairQueue::default());
         assert_eq!(fill(&mut gate, &mut hot, |_| "greedy".into()), (2048, Excess::OfFlow));
         // The queue is split by caller once a request has waited a little.
-        assert!(gate.pop_late(&mut hot, (START + Duration::from_millis(5), START), None, |_| false).is_none());
+        assert!(
+            gate.pop_late(&mut hot, (START + Duration::from_millis(5), START), None, |_| false)
+                .is_none()
+        );
         assert_eq!(fill(&mut gate, &mut hot, |nth| format!("user{nth}")), (1024, Excess::OfAll));
         assert_eq!(fill(&mut gate, &mut quiet, |_| "ann".into()).0, SHORT_QUEUE);
         gate.validate([&hot, &quiet].into_iter());

@@ -78,6 +78,7 @@ mod postponed_calls;
 mod presence;
 mod put_back;
 mod queues;
+mod ranks;
 mod raw;
 mod reads_that_write;
 mod regions;

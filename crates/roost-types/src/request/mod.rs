@@ -59,7 +59,8 @@ pub enum Rank {
 }
 
 impl Rank {
-    pub const ALL: [Self; 5] = [Self::Low, Self::New, Self::UnderWay, Self::High, Self::HighUnderWay];
+    pub const ALL: [Self; 5] =
+        [Self::Low, Self::New, Self::UnderWay, Self::High, Self::HighUnderWay];
 
     /// How long its calls may wait in a queue that stands. So the highest rank that is being refused
     /// sets the queue's length, and those above it pass.

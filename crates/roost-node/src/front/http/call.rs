@@ -320,7 +320,12 @@ fn refuse(node: &Front, name: &CallName, refusal: Refusal) -> Problem {
     let problem = match refusal {
         Refusal::Busy(RetryAfter(seconds)) => {
             let detail = "this node has more calls than it can take";
-            Problem::new(429, "gateway_busy", detail).with_retry_after(seconds)
+            let neighbour = node.clients.admission.neighbours.pick(clock::instant(), || {
+                let (calm, config) = (node.core.lock().on_door_full(), node.folder().glance());
+                let known = calm.into_iter().filter(|&it| config.map.has_node(it));
+                known.map(|it| config.addresses_of(it).url.clone()).collect()
+            });
+            Problem::new(429, "gateway_busy", detail).with_retry_after(seconds).naming(neighbour)
         }
         Refusal::Swamped(RetryAfter(seconds)) => Problem::overloaded().with_retry_after(seconds),
     };

@@ -26,8 +26,8 @@ pub struct LateCalls {
     wait: Duration,
     shedder: DoorShedder<Instant>,
     counted: u32,
-    /// Late calls that have yet to earn a high one its place.
-    saved: u32,
+    /// Of what high calls may save up, in late calls.
+    spent: u32,
 }
 
 impl LateCalls {
@@ -42,14 +42,14 @@ impl LateCalls {
             return true;
         }
         self.counted = (self.counted + 1) % SERVES_ONE_IN;
-        self.saved = MOST_SAVED.min(self.saved + 1);
-        let reserved = match rank {
-            Rank::HighUnderWay => 0,
-            Rank::High => MOST_SAVED / 8,
-            Rank::Low | Rank::New | Rank::UnderWay => MOST_SAVED,
+        self.spent = self.spent.saturating_sub(1);
+        let may_spend = match rank {
+            Rank::HighUnderWay => MOST_SAVED,
+            Rank::High => MOST_SAVED / 2,
+            Rank::Low | Rank::New | Rank::UnderWay => 0,
         };
-        let has_place = self.saved >= reserved + LATE_CALLS_PER_HIGH;
-        self.saved -= LATE_CALLS_PER_HIGH * u32::from(has_place);
+        let has_place = self.spent < may_spend;
+        self.spent += LATE_CALLS_PER_HIGH * u32::from(has_place);
         has_place || self.counted == 0
     }
 

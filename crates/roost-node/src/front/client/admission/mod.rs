@@ -5,6 +5,7 @@
 
 mod callers;
 mod late_calls;
+mod neighbours;
 mod retry_after;
 mod swamped;
 
@@ -23,6 +24,7 @@ use roost_sdk::runtime::{Caller, Priority};
 
 use self::callers::{CallerId, Callers, Conduct};
 use self::late_calls::LateCalls;
+use self::neighbours::CalmNeighbours;
 use self::retry_after::FloodSchedule;
 pub use self::retry_after::RetryAfter;
 use self::swamped::{Swamped, Target};
@@ -34,6 +36,7 @@ const ROUNDS_PER_CALL_BESIDE_DRIVER: u32 = 3;
 
 #[derive(Default)]
 pub struct Admission {
+    pub neighbours: CalmNeighbours,
     callers: Callers,
     /// Each thread has a run queue of its own to judge by.
     threads: PerThread<Arc<Mutex<ThreadDoor>>>,
