@@ -7,7 +7,7 @@ use roost_client::Target;
 use crate::options::{MintToken, Options};
 use crate::plan::Workload;
 use crate::workloads::{
-    Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
+    Aimed, Chaos, Crush, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
     MassDelete, MassLapse, OnSale, Register, SiteLoss, Stadium, Surge, Watchers,
 };
 
@@ -47,6 +47,8 @@ enum Choice {
     FarReads(With<FarReads>),
     /// The on-sale with a surge of overload
     Surge(With<Surge>),
+    /// A crowd that never holds back rushes one sale, while buyers who hold seats check out
+    Crowd(With<Crush>),
     /// Watchers of one seat map, which by default changes twice a second
     Watchers(With<Watchers>),
     /// A million holds that lapse together, on one hall or on many, beside other objects
@@ -99,6 +101,7 @@ impl BenchArgs {
             Choice::Aimed(it) => it.named("aimed"),
             Choice::FarReads(it) => it.named("far-reads"),
             Choice::Surge(it) => it.named("surge"),
+            Choice::Crowd(it) => it.named("crowd"),
             Choice::Watchers(it) => it.named("watchers"),
             Choice::MassLapse(it) => it.named("mass-lapse"),
             Choice::MassDelete(it) => it.named("mass-delete"),
