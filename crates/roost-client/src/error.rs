@@ -179,6 +179,7 @@ impl Error {
             outcome: Outcome::NotApplied,
             version: None,
             retry_after: None,
+            elsewhere: None,
         })
     }
 
