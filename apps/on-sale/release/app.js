@@ -1013,13 +1013,17 @@ ${value.stack}`;
     stage = cell(t.optional(stage), void 0);
     /** For the books. */
     purchase = cell(t.optional(t.object({ ...purchase, cents: t.int() })), void 0);
-    start = write({ args: { ...purchase, card }, allow: "owner" }, (args, turn2) => {
-      if (this.stage.get()) throw new Refusal("started");
-      const buyer2 = /^(.+)~/s.exec(turn2.id)?.[1];
-      if (!buyer2) throw new Refusal("no_buyer", "an order's id starts with its buyer's name and `~`");
-      this.stage.set("reserving");
-      turn2.ask(Hall, args.hall, this.reserved, { ...args, buyer: buyer2 }).reserve({ order: turn2.id, buyer: buyer2, seats: args.seats });
-    });
+    start = write(
+      { args: { ...purchase, card }, allow: "owner", priority: "high" },
+      (args, turn2) => {
+        if (this.stage.get()) throw new Refusal("started");
+        const buyer2 = /^(.+)~/s.exec(turn2.id)?.[1];
+        if (!buyer2)
+          throw new Refusal("no_buyer", "an order's id starts with its buyer's name and `~`");
+        this.stage.set("reserving");
+        turn2.ask(Hall, args.hall, this.reserved, { ...args, buyer: buyer2 }).reserve({ order: turn2.id, buyer: buyer2, seats: args.seats });
+      }
+    );
     reserved = callback(
       { args: { ...context, card }, outcome: t.int() },
       ({ hall, seats: seats2, buyer: buyer2, card: card2, outcome }, turn2) => {
@@ -1051,7 +1055,10 @@ ${value.stack}`;
       if (outcome.ok) this.stage.set("refunded");
       else this.payBack(turn2);
     });
-    status = read({ allow: "owner" }, () => ({ stage: this.stage.get(), ...this.purchase.get() }));
+    status = read({ allow: "owner", priority: "high" }, () => ({
+      stage: this.stage.get(),
+      ...this.purchase.get()
+    }));
     payBack(turn2) {
       this.stage.set("refunding");
       turn2.run(refund, { order: turn2.id }, this.refunded);

@@ -26,15 +26,19 @@ export class Order {
   /** For the books. */
   purchase = cell(t.optional(t.object({ ...purchase, cents: t.int() })), undefined);
 
-  start = write({ args: { ...purchase, card }, allow: "owner" }, (args, turn): void => {
-    if (this.stage.get()) throw new Refusal("started");
-    const buyer = /^(.+)~/s.exec(turn.id)?.[1];
-    if (!buyer) throw new Refusal("no_buyer", "an order's id starts with its buyer's name and `~`");
-    this.stage.set("reserving");
-    turn
-      .ask(Hall, args.hall, this.reserved, { ...args, buyer })
-      .reserve({ order: turn.id, buyer, seats: args.seats });
-  });
+  start = write(
+    { args: { ...purchase, card }, allow: "owner", priority: "high" },
+    (args, turn): void => {
+      if (this.stage.get()) throw new Refusal("started");
+      const buyer = /^(.+)~/s.exec(turn.id)?.[1];
+      if (!buyer)
+        throw new Refusal("no_buyer", "an order's id starts with its buyer's name and `~`");
+      this.stage.set("reserving");
+      turn
+        .ask(Hall, args.hall, this.reserved, { ...args, buyer })
+        .reserve({ order: turn.id, buyer, seats: args.seats });
+    },
+  );
 
   reserved = callback(
     { args: { ...context, card }, outcome: t.int() },
@@ -72,7 +76,10 @@ export class Order {
     else this.payBack(turn);
   });
 
-  status = read({ allow: "owner" }, () => ({ stage: this.stage.get(), ...this.purchase.get() }));
+  status = read({ allow: "owner", priority: "high" }, () => ({
+    stage: this.stage.get(),
+    ...this.purchase.get(),
+  }));
 
   payBack(turn: Turn): void {
     this.stage.set("refunding");
