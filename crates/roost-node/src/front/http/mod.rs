@@ -18,6 +18,7 @@ mod half_close;
 mod handshakes;
 mod head;
 mod health;
+mod heavy_reads;
 mod http2;
 mod intake;
 mod listing;
