@@ -145,7 +145,8 @@ mod tests {
     #[test]
     fn a_flood_of_high_calls_starves_no_other_rank() {
         let thread = Thread::in_a_surge([1000, 1000, 1000, 40_000, 1000]);
-        assert!(thread.served.iter().all(|&it| it > 500), "{:?}", thread.served);
+        let share = 10_000 / u64::from(SERVES_ONE_IN);
+        assert!(thread.served.iter().all(|&it| it > share), "{:?}", thread.served);
         assert_eq!(thread.refused[4], 0);
     }
 
