@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::handshakes::HandshakeThread;
 use super::intake::Intake;
+use super::seldom::Seldom;
 use super::server::Client;
 use crate::clock;
 use crate::front::Front;
@@ -142,7 +143,7 @@ where
             place.wait_in_line(threads.newcomers(thread).pass()).await;
             client.speak(io).await;
         };
-        tokio::select! { biased; () = conversation => {}, () = place.lost() => {} }
+        tokio::select! { biased; () = conversation => {}, () = Seldom::new(place.lost()) => {} }
     };
     node.client_threads.serve(thread, Box::pin(connection));
 }

@@ -30,6 +30,7 @@ pub mod renewal;
 mod repeats;
 mod route_work;
 mod routes;
+mod seldom;
 mod sent_path;
 mod server;
 mod socket;

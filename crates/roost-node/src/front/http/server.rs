@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use super::greeted::Greeted;
 use super::half_close::{HalfClosable, Progress, Stage};
 use super::head::MAX_HEAD_BYTES;
+use super::seldom::Seldom;
 use super::upload::Upload;
 use super::{http2, routes};
 use crate::front::Front;
@@ -31,7 +32,7 @@ pub struct Client {
 impl Client {
     pub async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let Self { node, place, mut stopping } = self;
-        let mut stop = pin!(stopping.wait_for(|&stopping| stopping).map(drop));
+        let mut stop = Seldom::new(stopping.wait_for(|&stopping| stopping).map(drop));
         let io = tokio::select! {
             biased;
             io = Greeted::read(io) => io,

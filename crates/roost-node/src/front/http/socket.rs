@@ -6,7 +6,6 @@
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +32,7 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
 use super::routes::Exchange;
+use super::seldom::Seldom;
 use super::socket_calls::Calls;
 use super::socket_frames::{FRAGMENT_BYTES, WatchFrame, error_frame};
 use super::socket_meter::Meter;
@@ -82,7 +82,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             tokio::select! {
                 biased;
                 flow = session.run(&mut socket, &mut stopping, &mut keepalives) => flow.continue_value()?,
-                () = place.lost() => {
+                () = Seldom::new(place.lost()) => {
                     closing::close_idle(&mut socket);
                     return Some(());
                 }
@@ -158,8 +158,7 @@ impl Session {
         stopping: &mut watch::Receiver<bool>,
         keepalives: &mut Interval,
     ) -> ControlFlow<()> {
-        // Made once, since all sockets share the list that it waits in.
-        let mut stops = pin!(stopping.wait_for(|&stopping| stopping).map(drop));
+        let mut stops = Seldom::new(stopping.wait_for(|&stopping| stopping).map(drop));
         let ending = loop {
             let first = tokio::select! {
                 biased;

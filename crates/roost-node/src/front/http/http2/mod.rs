@@ -12,16 +12,16 @@ mod woken;
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use roost_http2::{Session, Settings, Wire};
+use roost_http2::{Session, Settings, Wire, prefetch};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 
 use self::open_streams::OpenStreams;
 use super::head::MAX_HEAD_BYTES;
+use super::seldom::Seldom;
 use crate::front::Front;
 use crate::front::client::Place;
 
@@ -43,14 +43,18 @@ pub async fn serve(
     node: Front,
     place: Place,
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    stopping: impl Future<Output = ()>,
+    mut stopping: Seldom<impl Future<Output = ()>>,
 ) -> io::Result<()> {
     let (session, streams) = (Session::server(SETTINGS), OpenStreams::new(node, place));
     let mut connection = Connection { wire: Wire::new(socket), session, streams };
-    let mut stopping = pin!(stopping.fuse());
     // Tokio's budget is for one stream's worth of work. Once spent, it would refuse the write.
     unconstrained(poll_fn(|cx| {
-        if stopping.as_mut().poll(cx).is_ready() {
+        if connection.streams.is_idle() {
+            // These arrive while the socket is being read.
+            prefetch(&connection);
+            connection.session.prefetch();
+        }
+        if stopping.poll_unpin(cx).is_ready() {
             connection.session.give_notice();
             // Its answer comes behind every request that was sent before the notice arrived.
             connection.session.ping();

@@ -17,9 +17,6 @@ use crate::front::http::arriving::Arriving;
 use crate::front::http::upload::Upload;
 use crate::front::http::{head, routes};
 
-/// An idle connection keeps room for no more streams than this.
-const KEPT_ROOM: usize = 256;
-
 pub struct OpenStreams {
     node: Front,
     place: Place,
@@ -69,7 +66,19 @@ impl OpenStreams {
     }
 
     pub fn poll_for_work(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        if self.has_work() { Poll::Ready(()) } else { self.woken.poll_for_any(cx) }
+        if self.has_work() || self.woken.poll_for_any(cx).is_ready() {
+            return Poll::Ready(());
+        }
+        if self.is_idle() {
+            // Its next request gets memory that is in the cache, which this would no longer be.
+            self.by_id.shrink_to_fit();
+            self.woken.shrink();
+        }
+        Poll::Pending
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.by_id.is_empty()
     }
 
     fn open(&mut self, id: StreamId, has_body: bool) -> Result<Stream, Reason> {
@@ -153,9 +162,6 @@ impl Streams for OpenStreams {
         let bytes = self.by_id.remove(&id).map_or(0, |stream| stream.unreleased_bytes());
         if bytes > 0 {
             self.orders.push(Order::Release(id, bytes));
-        }
-        if self.by_id.is_empty() {
-            self.by_id.shrink_to(KEPT_ROOM);
         }
     }
 

@@ -22,7 +22,8 @@ pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Re
         headers.has(name) && !is_named_by_connection(headers, name.as_str().as_bytes())
     };
     if !is_sent(Name::Date) {
-        fields.add("date", &date);
+        // A buyer's connection would add an entry to its table for nearly every answer.
+        fields.add_unindexed("date", &date);
     }
     let has_body = !body.is_end_stream();
     if let Some(length) =

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use parking_lot::Mutex;
 use roost_http2::StreamId;
+use smallvec::SmallVec;
 
 /// A stream may be listed twice, or after it has closed.
 #[derive(Default)]
@@ -17,7 +18,7 @@ pub struct Woken {
 
 #[derive(Default)]
 struct Shared {
-    streams: Vec<StreamId>,
+    streams: SmallVec<[StreamId; 4]>,
     /// Only while the task waits.
     task: Option<Waker>,
 }
@@ -47,6 +48,10 @@ impl Woken {
     /// Apart from those that are yet to be collected.
     pub fn is_empty(&self) -> bool {
         self.taken.is_empty()
+    }
+
+    pub fn shrink(&mut self) {
+        self.taken.shrink_to_fit();
     }
 
     pub fn poll_for_any(&mut self, cx: &mut Context<'_>) -> Poll<()> {
