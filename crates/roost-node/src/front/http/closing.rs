@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt};
-use hyper::upgrade::Upgraded;
-use hyper_util::rt::TokioIo;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
@@ -12,12 +10,13 @@ use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
+use super::inlet::Inlet;
 use super::socket_meter::Meter;
 use crate::reply::Problem;
 
 const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 
-pub type Socket = WebSocketStream<Meter<TokioIo<Upgraded>>>;
+pub type Socket = WebSocketStream<Inlet<Meter>>;
 
 pub enum Ending {
     /// The client has sent its Close, or has gone.
@@ -71,7 +70,7 @@ pub async fn close(socket: &mut Socket, ending: Ending) {
         }
         // Dropping a connection with unread bytes resets it, and the Close might never be read.
         socket.get_mut().shutdown().await.ok()?;
-        io::copy(&mut socket.get_mut().io, &mut io::sink()).await.ok()
+        socket.get_mut().discard().await.ok()
     };
     let _ = timeout(CLOSES_WITHIN, handshake).await;
 }

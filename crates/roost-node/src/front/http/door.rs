@@ -13,12 +13,12 @@ use roost_core::request::is_long_pause;
 use roost_core::time::Now;
 use roost_process::listen;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::handshakes::HandshakeThread;
+use super::inlet::Inlet;
 use super::intake::Intake;
 use super::seldom::Seldom;
 use super::server::Client;
@@ -101,7 +101,7 @@ impl Door {
                 let thread = &self.handshakes[turn];
                 thread.runtime.spawn(secure(client, socket, tls.into(), thread.clone()));
             }
-            None => seat(client, |client| Ok(intake(client, Socket::new(socket)?))),
+            None => seat(client, |client| Ok(Inlet::new(intake(client, Socket::new(socket)?)))),
         }
         Ok(())
     }
@@ -123,15 +123,12 @@ async fn secure(
         () = client.place.lost() => return Ok(()),
         stream = thread.shake_hands(tls, socket, &client.place) => stream?,
     };
-    seat(client, |_| Ok(stream));
+    seat(client, |_| Ok(Inlet::new(stream)));
     Ok(())
 }
 
 /// Gives the connection to a client thread, on which `open` is called.
-fn seat<Io>(client: Client, open: impl FnOnce(&Client) -> io::Result<Io> + Send + 'static)
-where
-    Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-{
+fn seat(client: Client, open: impl FnOnce(&Client) -> io::Result<Inlet> + Send + 'static) {
     let node = client.node.clone();
     let (thread, share) = node.client_threads.choose();
     client.place.keep(share);

@@ -10,10 +10,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
 use super::edge;
+use super::inlet::{Rule, Source};
 
 /// Longer than a call may wait. A request whose body is whole then gets a route's time too.
 /// A client that has left looks the same, and keeps its connection as long.
@@ -43,32 +44,32 @@ impl Progress {
     }
 }
 
-pub struct HalfClosable<Io> {
-    io: Io,
+pub struct HalfClose {
     progress: Progress,
     /// Set once the end of the input is being kept back.
     deadline: Option<Pin<Box<Sleep>>>,
     is_extended: bool,
 }
 
-impl<Io> HalfClosable<Io> {
-    pub fn new(io: Io, progress: Progress) -> Self {
-        Self { io, progress, deadline: None, is_extended: false }
+impl HalfClose {
+    pub fn new(progress: Progress) -> Self {
+        Self { progress, deadline: None, is_extended: false }
     }
 }
 
-impl<Io: AsyncRead + Unpin> AsyncRead for HalfClosable<Io> {
+impl Rule for HalfClose {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        &mut self,
         cx: &mut Context<'_>,
+        source: &mut Source,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let room = buffer.remaining();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
+        ready!(source.poll_read(cx, buffer))?;
         if buffer.remaining() < room || self.progress.is(Stage::Idle) {
             return Poll::Ready(Ok(()));
         }
-        let Self { deadline, is_extended, progress, .. } = &mut *self;
+        let Self { deadline, is_extended, progress } = self;
         let deadline = deadline.get_or_insert_with(|| Box::pin(sleep(CALL_ENDS_WITHIN)));
         ready!(deadline.as_mut().poll(cx));
         if !*is_extended && !progress.is(Stage::Arriving) {
@@ -77,56 +78,30 @@ impl<Io: AsyncRead + Unpin> AsyncRead for HalfClosable<Io> {
         }
         deadline.as_mut().poll(cx).map(Ok)
     }
-}
 
-impl<Io: AsyncWrite + Unpin> AsyncWrite for HalfClosable<Io> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.io).poll_write(cx, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        parts: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.io).poll_write_vectored(cx, parts)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.io.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.io).poll_flush(cx))?;
+    fn on_flushed(&mut self, cx: &mut Context<'_>) {
         if self.progress.is(Stage::Sending) {
             self.progress.set(Stage::Idle);
             if self.deadline.is_some() {
                 cx.waker().wake_by_ref();
             }
         }
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_shutdown(cx)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, empty};
+    use tokio::io::{AsyncReadExt, duplex};
     use tokio::time::Instant;
 
     use super::*;
+    use crate::front::http::inlet::Inlet;
 
     async fn end_is_kept_for(stage: Stage) -> Duration {
         let (progress, began) = (Progress::default(), Instant::now());
         progress.set(stage);
-        assert_eq!(HalfClosable::new(empty(), progress).read(&mut [0]).await.unwrap(), 0);
+        let mut closed = Inlet::new(duplex(1).0).under(HalfClose::new(progress));
+        assert_eq!(closed.read(&mut [0]).await.unwrap(), 0);
         began.elapsed()
     }
 

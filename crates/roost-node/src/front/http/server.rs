@@ -8,12 +8,11 @@ use http::{Request, Response};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
-use super::greeted::Greeted;
-use super::half_close::{HalfClosable, Progress, Stage};
+use super::half_close::{HalfClose, Progress, Stage};
 use super::head::MAX_HEAD_BYTES;
+use super::inlet::Inlet;
 use super::seldom::Seldom;
 use super::upload::Upload;
 use super::{http2, routes};
@@ -30,18 +29,18 @@ pub struct Client {
 }
 
 impl Client {
-    pub async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    pub async fn speak(self, mut io: Inlet) {
         let Self { node, place, mut stopping } = self;
         let mut stop = Seldom::new(stopping.wait_for(|&stopping| stopping).map(drop));
-        let io = tokio::select! {
+        let is_http2 = tokio::select! {
             biased;
-            io = Greeted::read(io) => io,
+            is_http2 = io.begins_http2() => is_http2,
             () = &mut stop => return,
         };
         // Each is boxed, so that no connection has the size of both.
-        match io {
-            Ok(io) if io.is_http2() => drop(Box::pin(http2::serve(node, place, io, stop)).await),
-            Ok(io) => drop(Box::pin(serve_http1(node, place, io, stop)).await),
+        match is_http2 {
+            Ok(true) => drop(Box::pin(http2::serve(node, place, io, stop)).await),
+            Ok(false) => drop(Box::pin(serve_http1(node, place, io, stop)).await),
             Err(_) => {}
         }
     }
@@ -50,11 +49,11 @@ impl Client {
 async fn serve_http1(
     node: Front,
     place: Place,
-    io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    io: Inlet,
     stop: impl Future<Output = ()>,
 ) -> hyper::Result<()> {
     let progress = Progress::default();
-    let io = HalfClosable::new(io, progress.clone());
+    let io = io.under(HalfClose::new(progress.clone()));
     let service = service_fn(move |request: Request<_>| {
         let ((head, body), progress) = (request.into_parts(), progress.clone());
         routes::respond(

@@ -5,13 +5,14 @@
 //! So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
+use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::poll_immediate;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::Method;
-use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::{self, Rank};
@@ -31,8 +32,10 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
+use super::half_close::HalfClose;
+use super::inlet::Inlet;
 use super::routes::Exchange;
-use super::seldom::Seldom;
+use super::seldom::{Doze, Seldom};
 use super::socket_calls::Calls;
 use super::socket_frames::{FRAGMENT_BYTES, WatchFrame, error_frame};
 use super::socket_meter::Meter;
@@ -63,7 +66,10 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let query = exchange.head.query().unwrap_or_default();
     let takes_differences = query.split('&').any(|it| it == "differences=on");
     let conversation = async move {
-        let io = Meter::new(TokioIo::new(upgrade.await.ok()?), account.open_charge());
+        let parts = upgrade.await.ok()?.downcast::<TokioIo<Inlet<HalfClose>>>();
+        let parts = parts.expect("that is what hyper was given");
+        let mut io = parts.io.into_inner().under(Meter::new(account.open_charge()));
+        io.source().give_back(&{ parts.read_buf });
         let mut socket = socket_over(io).await;
         let mut stopping = node.clients.stopping.subscribe();
         let mut keepalives = events::keepalives();
@@ -76,6 +82,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             watches: SocketWatches::default(),
             takes_differences,
             unsent: Bytes::new(),
+            reading: Doze::default(),
             silent_for: Duration::ZERO,
         };
         loop {
@@ -87,14 +94,16 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
                     return Some(());
                 }
             }
-            socket = socket_over(socket.into_inner().renewed()).await;
+            let mut io = socket.into_inner();
+            io.rule.renew();
+            (socket, session.reading) = (socket_over(io).await, Doze::default());
         }
     };
     tokio::spawn(conversation);
     Ok(accepted.into())
 }
 
-async fn socket_over(io: Meter<TokioIo<Upgraded>>) -> Socket {
+async fn socket_over(io: Inlet<Meter>) -> Socket {
     let config = WebSocketConfig::default()
         .read_buffer_size(4 << 10)
         .write_buffer_size(16 << 10)
@@ -146,6 +155,8 @@ struct Session {
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
+    /// The library clears its whole buffer each time that it looks for a message.
+    reading: Doze,
     /// Counted in keepalives, so that a pause of this node is not held against the client.
     silent_for: Duration,
 }
@@ -169,7 +180,7 @@ impl Session {
             if let Err(ending) = self.send_batch(socket, first).await {
                 break ending;
             }
-            if socket.get_ref().is_spent() {
+            if socket.get_ref().rule.is_spent() {
                 return ControlFlow::Continue(());
             }
         };
@@ -189,7 +200,7 @@ impl Session {
 
     fn keep_alive(&mut self, socket: &Socket, period: Duration) -> Result<Message, Ending> {
         self.silent_for += period;
-        if socket.get_ref().is_overdue() {
+        if socket.get_ref().rule.is_overdue() {
             Err(Ending::slow_message())
         } else if self.silent_for >= VISITOR_SILENT_FOR && self.watches.has_visit() {
             Err(Ending::silent_visitor())
@@ -207,12 +218,14 @@ impl Session {
         for sent in 1.. {
             self.feed(socket, next?).await?;
             // Updates come first here, since to look for a command costs more than one of them.
-            let more =
-                (sent < FRAMES_PER_WRITE).then(|| match self.watches.next().now_or_never() {
+            let more = match sent < FRAMES_PER_WRITE {
+                false => None,
+                true => match self.watches.next().now_or_never() {
                     Some(frame) => Some(self.begin_update(frame)),
-                    None => self.next_to_send(socket).now_or_never(),
-                });
-            let Some(more) = more.flatten() else { break };
+                    None => poll_immediate(self.next_to_send(socket)).await,
+                },
+            };
+            let Some(more) = more else { break };
             next = more;
         }
         Ok(self.calls.during(socket.flush()).await?)
@@ -245,14 +258,15 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
-                message = socket.next(), if self.watches.takes_pings() => match message.ok_or(Ending::ByClient)?? {
+                message = poll_fn(|cx| self.reading.poll(cx, |cx| socket.poll_next_unpin(cx))),
+                    if self.watches.takes_pings() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         self.silent_for = Duration::ZERO;
-                        socket.get_mut().on_message();
+                        socket.get_mut().rule.on_message();
                         if let Err(refusal) = self.on_frame(&message.into_data()) {
                             return Ok(refusal);
                         }
-                        if socket.get_ref().is_spent() {
+                        if socket.get_ref().rule.is_spent() {
                             // A socket is renewed after a write, and this one says nothing.
                             return Ok(Message::Ping(Bytes::new()));
                         }

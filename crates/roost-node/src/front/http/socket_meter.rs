@@ -4,15 +4,16 @@
 //! nothing after it. The library then has no unread bytes, and can be replaced.
 
 use std::io::{self, Cursor};
-use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use smallvec::SmallVec;
+use tokio::io::ReadBuf;
 use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 
 use super::head::MAX_HEAD_BYTES;
+use super::inlet::{Rule, Source};
 use super::upload::ARRIVES_WITHIN;
 use crate::front::client::Charge;
 
@@ -21,14 +22,11 @@ const UNCOUNTED_BYTES: usize = MAX_HEAD_BYTES;
 const MAX_HEADER_BYTES: usize = 14;
 
 /// A read fails with [`io::ErrorKind::QuotaExceeded`] if the caller has no room for it.
-pub struct Meter<S> {
-    pub io: S,
+pub struct Meter {
     frames: Frames,
     charge: Charge,
     /// When the message that is arriving became large.
     large_since: Option<Instant>,
-    /// What came with the end of a large message, and follows it.
-    held_back: Vec<u8>,
     stage: Stage,
 }
 
@@ -41,10 +39,9 @@ enum Stage {
     Spent,
 }
 
-impl<S> Meter<S> {
-    pub fn new(io: S, charge: Charge) -> Self {
-        let (frames, large_since, held_back) = Default::default();
-        Self { io, frames, charge, large_since, held_back, stage: Stage::Reading }
+impl Meter {
+    pub fn new(charge: Charge) -> Self {
+        Self { frames: Frames::default(), charge, large_since: None, stage: Stage::Reading }
     }
 
     /// The library has given up a text or binary message.
@@ -55,14 +52,14 @@ impl<S> Meter<S> {
         }
     }
 
-    /// Whether reads are pending, with no wake-up to come, until it is [`renewed`](Self::renewed).
+    /// Whether reads are pending, with no wake-up to come, until it is [renewed](Self::renew).
     pub fn is_spent(&self) -> bool {
         self.stage == Stage::Spent
     }
 
     /// For a new instance of the library.
-    pub fn renewed(self) -> Self {
-        Self { frames: Frames::default(), stage: Stage::Reading, ..self }
+    pub fn renew(&mut self) {
+        (self.frames, self.stage) = (Frames::default(), Stage::Reading);
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -74,7 +71,7 @@ impl<S> Meter<S> {
 #[derive(Default)]
 struct Frames {
     /// As much of the next header as has come.
-    header: Vec<u8>,
+    header: SmallVec<[u8; 2 * MAX_HEADER_BYTES]>,
     payload_left: u64,
     is_data: bool,
     is_final: bool,
@@ -107,7 +104,7 @@ impl Frames {
     /// How many of `bytes` it took, or `None` if it needs more than all of them.
     fn read_header(&mut self, bytes: &[u8]) -> Option<usize> {
         let earlier = self.header.len();
-        self.header.extend(bytes.iter().take(MAX_HEADER_BYTES));
+        self.header.extend_from_slice(&bytes[..bytes.len().min(MAX_HEADER_BYTES)]);
         let mut cursor = Cursor::new(&self.header);
         let Ok(parsed) = FrameHeader::parse(&mut cursor) else {
             // The library ends the socket when it gets here.
@@ -127,24 +124,20 @@ impl Frames {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Meter<S> {
+impl Rule for Meter {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        &mut self,
         cx: &mut Context<'_>,
+        source: &mut Source,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.stage != Stage::Reading {
             return Poll::Pending;
         }
         let start = buffer.filled().len();
-        if self.held_back.is_empty() {
-            ready!(Pin::new(&mut self.io).poll_read(cx, buffer))?;
-        } else {
-            let count = self.held_back.len().min(buffer.remaining());
-            buffer.put_slice(self.held_back.drain(..count).as_slice());
-        }
+        ready!(source.poll_read(cx, buffer))?;
         if let Some(end) = self.frames.follow(&buffer.filled()[start..]) {
-            self.held_back = [&buffer.filled()[start + end..], &self.held_back].concat();
+            source.give_back(&buffer.filled()[start + end..]);
             buffer.set_filled(start + end);
             self.stage = Stage::Paused;
         }
@@ -154,24 +147,6 @@ impl<S: AsyncRead + Unpin> AsyncRead for Meter<S> {
             self.charge.grow(count).map_err(|_| io::ErrorKind::QuotaExceeded)?;
         }
         Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Meter<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.io).poll_write(cx, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_shutdown(cx)
     }
 }
 

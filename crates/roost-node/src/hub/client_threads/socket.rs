@@ -58,7 +58,11 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(cx, parts)
+        match parts {
+            // As TLS gives a record. `writev` takes a longer way through the kernel than `send`.
+            [only] => self.stream()?.poll_write(cx, only),
+            _ => self.stream()?.poll_write_vectored(cx, parts),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -16,11 +16,11 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use roost_http2::{Session, Settings, Wire, prefetch};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 
 use self::open_streams::OpenStreams;
 use super::head::MAX_HEAD_BYTES;
+use super::inlet::Inlet;
 use super::seldom::Seldom;
 use crate::front::Front;
 use crate::front::client::Place;
@@ -42,7 +42,7 @@ const MAX_QUEUED_FRAMES: usize = 1024;
 pub async fn serve(
     node: Front,
     place: Place,
-    socket: impl AsyncRead + AsyncWrite + Unpin,
+    socket: Inlet,
     mut stopping: Seldom<impl Future<Output = ()>>,
 ) -> io::Result<()> {
     let (session, streams) = (Session::server(SETTINGS), OpenStreams::new(node, place));
@@ -52,6 +52,7 @@ pub async fn serve(
         if connection.streams.is_idle() {
             // These arrive while the socket is being read.
             prefetch(&connection);
+            connection.wire.socket().prefetch();
             connection.session.prefetch();
         }
         if stopping.poll_unpin(cx).is_ready() {
@@ -64,13 +65,13 @@ pub async fn serve(
     .await
 }
 
-struct Connection<Io> {
-    wire: Wire<Io>,
+struct Connection {
+    wire: Wire<Inlet>,
     session: Session<OpenStreams>,
     streams: OpenStreams,
 }
 
-impl<Io: AsyncRead + AsyncWrite + Unpin> Connection<Io> {
+impl Connection {
     fn pass(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { wire, session, streams } = self;
         let (mut steps, mut may_have_input) = (0, true);
