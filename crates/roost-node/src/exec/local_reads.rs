@@ -98,15 +98,15 @@ impl LocalReads {
 
     /// `thread` is the caller's, if that is a client thread. All that such a thread sends has been
     /// authorised.
-    pub fn add(&self, thread: Option<usize>, request: Request, asker: Asker) {
-        let desk = thread.map_or_else(|| self.next_desk(), |number| &self.desks[number]);
+    pub fn add(&self, node: &Exec, thread: Option<usize>, request: Request, asker: Asker) {
+        let desk = thread.map_or_else(|| self.next_desk(node), |number| &self.desks[number]);
         desk.send([Mail::Read { request, asker, is_authorised: thread.is_some() }]);
     }
 
     /// Called by the driver.
     pub fn add_lent(&self, node: &Exec, mut reads: impl ExactSizeIterator<Item = Box<LentRead>>) {
         while reads.len() > 0 {
-            let (desk, batch) = (self.next_desk(), reads.by_ref().take(LENT_AT_ONCE));
+            let (desk, batch) = (self.next_desk(node), reads.by_ref().take(LENT_AT_ONCE));
             let has_room = desk.post.lock().mail.len() < MOST_UNREAD;
             match has_room {
                 true => desk.send(batch.map(Mail::Lent)),
@@ -120,8 +120,8 @@ impl LocalReads {
         self.desks[reader].send([Mail::Finished(turn)]);
     }
 
-    fn next_desk(&self) -> &Desk {
-        &self.desks[self.lent_batches.fetch_add(1, Relaxed) % self.desks.len()]
+    fn next_desk(&self, node: &Exec) -> &Desk {
+        &self.desks[node.client_threads.deal(self.lent_batches.fetch_add(1, Relaxed))]
     }
 
     /// Passes on the last batch, and waits until another is due. Inside the runtime, waking a task takes

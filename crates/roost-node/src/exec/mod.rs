@@ -77,7 +77,9 @@ impl Exec {
     pub(crate) fn call(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (asker, response) = Asker::on_this_thread();
         match request.operation {
-            Operation::SnapshotRead { .. } => self.local_reads.add(this_thread(), request, asker),
+            Operation::SnapshotRead { .. } => {
+                self.local_reads.add(self, this_thread(), request, asker)
+            }
             _ => self.hand_to_core(request, asker),
         }
         response

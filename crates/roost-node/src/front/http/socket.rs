@@ -47,6 +47,7 @@ use crate::clock;
 use crate::front::Front;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place};
+use crate::hub::client_threads::this_thread;
 use crate::reply::{Problem, Response, parse, write_success};
 
 /// How many frames are handled between two writes, at most.
@@ -99,7 +100,8 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             (socket, session.reading) = (socket_over(io).await, Doze::default());
         }
     };
-    tokio::spawn(conversation);
+    let thread = this_thread().unwrap_or(0);
+    exchange.node.client_threads.serve(thread, Box::pin(conversation.map(drop)));
     Ok(accepted.into())
 }
 

@@ -23,7 +23,7 @@ use roost_process::side_thread::BLOCKING_THREADS;
 use tokio::runtime::{self, Runtime};
 
 pub use self::answers::{Answers, Asker};
-use self::loads::{IdleClock, Loads, WEIGHED_OVER};
+use self::loads::{IdleClock, Loads, WEIGHED_OVER, WORTH_MOVING};
 pub use self::per_thread::PerThread;
 use self::seating::Seating;
 pub use self::seating::ThreadShare;
@@ -113,31 +113,51 @@ impl ClientThreads {
         self.seating.choose(clock::instant())
     }
 
-    /// Runs all of a connection's work on that thread, until it is better off on another.
-    pub fn serve(self: &Arc<Self>, thread: usize, mut connection: BoxFuture<'static, ()>) {
+    /// The thread for the `nth` piece of some work that any could do. Those that are not needed sleep on.
+    pub fn deal(&self, nth: usize) -> usize {
+        let home = nth % self.threads.len();
+        self.loads.thread_for(clock::instant(), home, home % self.loads.width())
+    }
+
+    /// Runs all of a connection's work on that thread, except while it is better off on another.
+    pub fn serve(self: &Arc<Self>, thread: usize, connection: BoxFuture<'static, ()>) {
+        self.serve_on(thread, Served { connection, home: thread, is_heavy: false });
+    }
+
+    fn serve_on(self: &Arc<Self>, thread: usize, mut served: Served) {
         let threads = Arc::clone(self);
         self.spawn_on(thread, async move {
             let (mut weighed_at, mut worked) = (clock::instant(), Duration::ZERO);
             let next_thread = poll_fn(|cx| {
+                let (Served { connection, home, is_heavy }, loads) = (&mut served, &threads.loads);
                 let began = clock::instant();
                 if connection.as_mut().poll(cx).is_ready() {
                     return Poll::Ready(None);
                 }
                 let now = clock::instant();
                 worked += now - began;
-                if now - weighed_at < WEIGHED_OVER {
-                    return Poll::Pending;
+                if now - weighed_at >= WEIGHED_OVER {
+                    let span = now - std::mem::replace(&mut weighed_at, now);
+                    let load = std::mem::take(&mut worked).div_duration_f32(span);
+                    // One that has gathered stays heavy, or it would go to and fro with its load.
+                    *is_heavy = load >= WORTH_MOVING || thread != *home;
+                    let better = is_heavy.then(|| loads.better_thread(now, thread, load));
+                    *home = better.flatten().unwrap_or(*home);
                 }
-                let span = now - std::mem::replace(&mut weighed_at, now);
-                let load = std::mem::take(&mut worked).div_duration_f32(span);
-                let better = threads.loads.better_thread(now, thread, load);
-                better.map_or(Poll::Pending, |thread| Poll::Ready(Some(thread)))
+                let wanted = if *is_heavy { loads.thread_for(now, *home, thread) } else { *home };
+                if wanted == thread { Poll::Pending } else { Poll::Ready(Some(wanted)) }
             });
             if let Some(thread) = next_thread.await {
-                threads.serve(thread, connection);
+                threads.serve_on(thread, served);
             }
         });
     }
+}
+
+struct Served {
+    connection: BoxFuture<'static, ()>,
+    home: usize,
+    is_heavy: bool,
 }
 
 fn new_runtime(idle: &IdleClock) -> io::Result<Runtime> {
