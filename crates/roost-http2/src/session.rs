@@ -132,7 +132,7 @@ impl<S: Streams> Session<S> {
     }
 
     /// For a session that has been quiet, some time before it receives.
-    pub fn prefetch(&self) {
+    pub fn prefetch(&mut self) {
         self.memory.prefetch();
     }
 

@@ -190,7 +190,18 @@ impl Headers {
     #[inline]
     pub fn remove(&mut self, name: Name) {
         if self.has(name) {
-            *self = self.iter().filter(|it| it.known != Some(name)).collect();
+            self.remove_present(name);
+        }
+    }
+
+    fn remove_present(&mut self, name: Name) {
+        self.present &= !name.bit();
+        let mut start = 0;
+        loop {
+            let mut rest = Entries(&self.entries[start..]);
+            let Some(Header { known, .. }) = rest.next() else { return };
+            let end = self.entries.len() - rest.0.len();
+            if known == Some(name) { drop(self.entries.drain(start..end)) } else { start = end }
         }
     }
 

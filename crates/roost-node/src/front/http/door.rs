@@ -20,7 +20,6 @@ use tokio_rustls::TlsAcceptor;
 use super::handshakes::HandshakeThread;
 use super::inlet::Inlet;
 use super::intake::Intake;
-use super::seldom::Seldom;
 use super::server::Client;
 use crate::clock;
 use crate::front::Front;
@@ -132,17 +131,16 @@ fn seat(client: Client, open: impl FnOnce(&Client) -> io::Result<Inlet> + Send +
     let node = client.node.clone();
     let (thread, share) = node.client_threads.choose();
     client.place.keep(share);
-    let connection = async move {
+    node.clone().client_threads.spawn_on(thread, async move {
         let Ok(io) = open(&client) else { return };
-        let place = client.place.clone();
-        let conversation = async {
-            let threads = &client.node.client_threads;
+        let (place, threads) = (client.place.clone(), &node.client_threads);
+        let greeted = async {
             place.wait_in_line(threads.newcomers(thread).pass()).await;
-            client.speak(io).await;
+            client.greet(io).await
         };
-        tokio::select! { biased; () = conversation => {}, () = Seldom::new(place.lost()) => {} }
-    };
-    node.client_threads.serve(thread, Box::pin(connection));
+        let greeted = tokio::select! { biased; it = greeted => it, () = place.lost() => None };
+        greeted.into_iter().for_each(|conversation| threads.serve(thread, conversation));
+    });
 }
 
 /// After a long pause, any connection may hold a write whose client has had its answer elsewhere, and

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::task::{Context, Poll, Wake, Waker};
 
+use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 
 /// Passes over the polls of one thing from when it is pending until it wakes the task.
@@ -57,18 +58,18 @@ impl Wake for Signal {
 }
 
 /// A future that dozes. Once it has been ready, it stays pending.
-pub struct Seldom<F>(Option<Pin<Box<F>>>, Doze);
+pub struct Seldom<'a>(Option<BoxFuture<'a, ()>>, Doze);
 
-impl<F: Future> Seldom<F> {
-    pub fn new(future: F) -> Self {
+impl<'a> Seldom<'a> {
+    pub fn new(future: impl Future<Output = ()> + Send + 'a) -> Self {
         Self(Some(Box::pin(future)), Doze::default())
     }
 }
 
-impl<F: Future> Future for Seldom<F> {
-    type Output = F::Output;
+impl Future for Seldom<'_> {
+    type Output = ();
 
-    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<F::Output> {
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let Self(future, doze) = self.get_mut();
         let Some(pending) = future else { return Poll::Pending };
         let outcome = doze.poll(cx, |cx| pending.as_mut().poll(cx));
@@ -93,7 +94,7 @@ mod tests {
         let counted = Arc::clone(&polls);
         let mut seldom = Seldom::new(poll_fn(move |cx| {
             counted.fetch_add(1, AcqRel);
-            receiver.poll_unpin(cx)
+            receiver.poll_unpin(cx).map(Result::unwrap)
         }));
         let first = poll_fn(|cx| Poll::Ready((0..100).all(|_| seldom.poll_unpin(cx).is_pending())));
         assert!(first.await);
@@ -103,7 +104,7 @@ mod tests {
         while polls.load(Acquire) < 2 {
             tokio::task::yield_now().await;
         }
-        sender.send(7).unwrap();
-        assert_eq!(moved.await.unwrap(), Ok(7));
+        sender.send(()).unwrap();
+        moved.await.unwrap();
     }
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use http::{Request, Response};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -29,20 +30,37 @@ pub struct Client {
 }
 
 impl Client {
-    pub async fn speak(self, mut io: Inlet) {
-        let Self { node, place, mut stopping } = self;
-        let mut stop = Seldom::new(stopping.wait_for(|&stopping| stopping).map(drop));
+    /// Reads as far as tells the protocol, and gives the rest of the conversation.
+    pub async fn greet(mut self, mut io: Inlet) -> Option<BoxFuture<'static, ()>> {
         let is_http2 = tokio::select! {
             biased;
-            is_http2 = io.begins_http2() => is_http2,
-            () = &mut stop => return,
+            is_http2 = io.begins_http2() => is_http2.ok()?,
+            _ = self.stopping.wait_for(|&stopping| stopping) => return None,
         };
-        // Each is boxed, so that no connection has the size of both.
-        match is_http2 {
-            Ok(true) => drop(Box::pin(http2::serve(node, place, io, stop)).await),
-            Ok(false) => drop(Box::pin(serve_http1(node, place, io, stop)).await),
-            Err(_) => {}
-        }
+        // Each has a box of its own, so that no connection has the size of both.
+        Some(match is_http2 {
+            true => self.converse(io, http2::serve),
+            false => self.converse(io, serve_http1),
+        })
+    }
+
+    /// In one block of memory, which is all that a quiet connection has to find again.
+    fn converse<Talk: Future + Send>(
+        self,
+        io: Inlet,
+        talk: impl FnOnce(Front, Place, Inlet, Seldom<'static>) -> Talk + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
+        let Self { node, place, stopping } = self;
+        let mut own = stopping.clone();
+        let stop = Seldom::new(async move { drop(own.wait_for(|&stopping| stopping).await) });
+        Box::pin(async move {
+            let _stopping = stopping;
+            tokio::select! {
+                biased;
+                _ = talk(node, place.clone(), io, stop) => {}
+                () = Seldom::new(place.lost()) => {}
+            }
+        })
     }
 }
 
@@ -50,7 +68,7 @@ async fn serve_http1(
     node: Front,
     place: Place,
     io: Inlet,
-    stop: impl Future<Output = ()>,
+    stop: Seldom<'static>,
 ) -> hyper::Result<()> {
     let progress = Progress::default();
     let io = io.under(HalfClose::new(progress.clone()));

@@ -43,7 +43,7 @@ pub async fn serve(
     node: Front,
     place: Place,
     socket: Inlet,
-    mut stopping: Seldom<impl Future<Output = ()>>,
+    mut stopping: Seldom<'_>,
 ) -> io::Result<()> {
     let (session, streams) = (Session::server(SETTINGS), OpenStreams::new(node, place));
     let mut connection = Connection { wire: Wire::new(socket), session, streams };
