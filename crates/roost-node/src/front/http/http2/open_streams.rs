@@ -69,7 +69,7 @@ impl OpenStreams {
         if self.has_work() || self.woken.poll_for_any(cx).is_ready() {
             return Poll::Ready(());
         }
-        if self.is_idle() {
+        if self.by_id.is_empty() {
             // Its next request gets memory that is in the cache, which this would no longer be.
             self.by_id.shrink_to_fit();
             self.woken.shrink();
@@ -77,8 +77,13 @@ impl OpenStreams {
         Poll::Pending
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.by_id.is_empty()
+    pub fn count(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn prefetch(&self) {
+        self.woken.prefetch();
+        self.place.prefetch();
     }
 
     fn open(&mut self, id: StreamId, has_body: bool) -> Result<Stream, Reason> {
