@@ -5,6 +5,7 @@
 //! Side by side they can be fetched at once. See journal/cheap-door.md.
 
 #![allow(unsafe_code, reason = "nghttp2 is a C library")]
+#![allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
 
 use std::alloc::{self, Layout};
 use std::cell::{Cell, UnsafeCell};
@@ -18,8 +19,8 @@ use crate::prefetch::prefetch_bytes;
 
 /// A session with a browser's headers fits. What it does not use is never touched.
 const BLOCK_BYTES: usize = (16 << 10) - 128;
-/// Larger pieces are buffers, of which little is used.
-const LARGEST_IN_BLOCK: usize = 4 << 10;
+/// Larger pieces are buffers, of which little is used. The sanitizer can watch only a piece that is apart.
+const LARGEST_IN_BLOCK: usize = if cfg!(fuzzing) { 0 } else { 4 << 10 };
 const GRAIN_BYTES: usize = 32;
 /// Pieces of fewer grains than this are used again. Larger ones mostly last as long as the session.
 const SIZES: usize = 32;

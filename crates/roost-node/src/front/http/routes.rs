@@ -189,7 +189,7 @@ pub fn respond(
         }
         stamps::tell_time(&exchange.node, &mut response);
         // A client that has had one echo expects them from every node behind that address.
-        if let Some(echo) = echo.filter(|_| exchange.node.map().wire_8_in_force()) {
+        if let Some(echo) = echo.filter(|_| exchange.node.folder().glance().map.wire_8_in_force()) {
             echo.add_to(&mut response);
         }
         reply::forbid_caching_by_default(&mut response);

@@ -1,0 +1,3 @@
+# A cheap door
+
+The figures follow.
