@@ -105,53 +105,80 @@ ${value.stack}`;
     }
   };
 
-  // roost-sdk/dist/src/web/fetch.js
-  var fetch_exports = {};
-  __export(fetch_exports, {
-    Request: () => Request2,
-    Response: () => Response2,
-    fetch: () => fetch2
-  });
-
   // roost-sdk/dist/src/web/operations.js
   var waiting = /* @__PURE__ */ new Map();
+  function onCompletion(operation, listener) {
+    waiting.set(operation, listener);
+  }
   function completion(operation) {
-    return new Promise((resolve) => waiting.set(operation, resolve));
+    return new Promise((resolve) => onCompletion(operation, (...all) => resolve(all)));
   }
   function cancel(operation) {
     if (waiting.delete(operation))
       host.cancel(operation);
   }
-  function settle(operation, ...results) {
-    waiting.get(operation)?.(results);
+  function settle(operation, first, second, third) {
+    waiting.get(operation)?.(first, second, third);
     waiting.delete(operation);
   }
 
   // roost-sdk/dist/src/web/fetch.js
-  function encode(body) {
-    if (body === null || body === void 0)
-      return [new Uint8Array()];
+  function contentOf(body) {
     if (typeof body === "string")
-      return [new TextEncoder().encode(body), "text/plain;charset=UTF-8"];
-    if (body instanceof URLSearchParams) {
-      return [encode(body.toString())[0], "application/x-www-form-urlencoded;charset=UTF-8"];
-    }
+      return body;
+    if (body === null || body === void 0)
+      return NO_BYTES;
+    if (body instanceof URLSearchParams)
+      return body.toString();
     if (body instanceof ArrayBuffer)
-      return [new Uint8Array(body).slice()];
+      return new Uint8Array(body).slice();
     if (!ArrayBuffer.isView(body))
       throw new TypeError("a body is text, bytes or URLSearchParams");
-    return [new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice()];
+    return new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice();
   }
+  function typeOf(body) {
+    if (typeof body === "string")
+      return "text/plain;charset=UTF-8";
+    if (body instanceof URLSearchParams)
+      return "application/x-www-form-urlencoded;charset=UTF-8";
+  }
+  var NO_BYTES = new Uint8Array();
   var content = /* @__PURE__ */ Symbol();
+  var outgoing;
   var Body = class {
-    headers;
-    [content];
-    constructor(body, headers) {
-      const [bytes, type] = encode(body);
-      this[content] = bytes;
-      this.headers = new Headers(headers);
-      if (type && !this.headers.has("content-type"))
-        this.headers.set("content-type", type);
+    #content;
+    #type;
+    #headers;
+    static {
+      outgoing = (body) => {
+        if (body.#headers)
+          return [body.#content, [...body.#headers].flat()];
+        return [body.#content, body.#type ? ["content-type", body.#type] : []];
+      };
+    }
+    constructor(body, headers, type = typeOf(body)) {
+      this.#content = contentOf(body);
+      this.#type = type;
+      if (headers !== void 0)
+        this.#setHeaders(headers);
+      if (this.#content === NO_BYTES) {
+        Object.defineProperty(this, content, { value: NO_BYTES, configurable: true });
+      }
+    }
+    #setHeaders(given2) {
+      const headers = new Headers(given2);
+      if (this.#type && !headers.has("content-type"))
+        headers.set("content-type", this.#type);
+      this.#headers = headers;
+      return headers;
+    }
+    get headers() {
+      return this.#headers ?? this.#setHeaders();
+    }
+    get [content]() {
+      if (typeof this.#content === "string")
+        this.#content = new TextEncoder().encode(this.#content);
+      return this.#content;
     }
     async bytes() {
       return this[content].slice();
@@ -166,7 +193,7 @@ ${value.stack}`;
       return JSON.parse(await this.text());
     }
   };
-  var Request2 = class _Request extends Body {
+  var Request = class _Request extends Body {
     url;
     method;
     signal;
@@ -185,22 +212,20 @@ ${value.stack}`;
       return new _Request(this);
     }
   };
-  var Response2 = class _Response extends Body {
+  var NO_INIT = {};
+  var Response = class _Response extends Body {
     status;
     statusText;
     url = "";
-    constructor(body, init = {}) {
-      super(body, init.headers);
+    constructor(body, init = NO_INIT, type) {
+      super(body, init.headers, type);
       this.status = init.status ?? 200;
       this.statusText = init.statusText ?? "";
       if (!(this.status >= 200 && this.status < 600))
         throw new RangeError("a status is 200 to 599");
     }
-    static json(value, init = {}) {
-      const headers = new Headers(init.headers);
-      if (!headers.has("content-type"))
-        headers.set("content-type", "application/json");
-      return new _Response(JSON.stringify(value), { ...init, headers });
+    static json(value, init) {
+      return new _Response(JSON.stringify(value), init, "application/json");
     }
     static redirect(url, status = 302) {
       return new _Response(null, { status, headers: { location: String(url) } });
@@ -215,45 +240,45 @@ ${value.stack}`;
   var REDIRECTS = [301, 302, 303, 307, 308];
   function fetch2(input, init) {
     return new Promise((resolve, reject) => {
-      const request = new Request2(input, init);
-      const { method, url, headers, signal } = request;
+      const request2 = new Request(input, init);
+      const { method, url, headers, signal } = request2;
       signal.throwIfAborted();
-      const operation = host.fetch({ method, url, headers: [...headers] }, request[content]);
+      const operation = host.fetch({ method, url, headers: [...headers] }, request2[content]);
       signal.addEventListener("abort", () => {
         cancel(operation);
         reject(signal.reason);
       });
-      const respond = ([error, head, body]) => {
+      const respond2 = ([error, head, body]) => {
         if (error !== void 0)
           throw new TypeError(`fetch failed: ${error}`);
-        const response = Object.assign(new Response2(body, head), { url });
-        if (request.redirect !== "manual" && REDIRECTS.includes(response.status)) {
+        const response = Object.assign(new Response(body, head), { url });
+        if (request2.redirect !== "manual" && REDIRECTS.includes(response.status)) {
           throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
         }
         return response;
       };
-      completion(operation).then(respond).then(resolve, reject);
+      completion(operation).then(respond2).then(resolve, reject);
     });
   }
 
   // roost-sdk/dist/src/web/locale.js
   function guard(prototype, name, isSupported) {
     const method = Reflect.get(prototype, name);
-    function guarded(...given) {
-      if (isSupported(given))
-        return method.apply(this, given);
+    function guarded(...given2) {
+      if (isSupported(given2))
+        return method.apply(this, given2);
       throw new RangeError(`there is no \`Intl\`, so \`${name}\` takes no locale or options`);
     }
     Object.defineProperty(prototype, name, { value: guarded, writable: true, configurable: true });
   }
-  var areLeftOut = (given) => given.every((it) => it === void 0);
+  var areLeftOut = (given2) => given2.every((it) => it === void 0);
   for (const { prototype } of [Array, BigInt, Date, Number, Object.getPrototypeOf(Uint8Array)]) {
     guard(prototype, "toLocaleString", areLeftOut);
   }
   for (const name of ["toLocaleDateString", "toLocaleTimeString"]) {
     guard(Date.prototype, name, areLeftOut);
   }
-  guard(String.prototype, "localeCompare", (given) => given.length < 2 || areLeftOut(given.slice(1)));
+  guard(String.prototype, "localeCompare", (given2) => given2.length < 2 || areLeftOut(given2.slice(1)));
   for (const name of ["toLocaleLowerCase", "toLocaleUpperCase"]) {
     guard(String.prototype, name, ([locale]) => !/^(az|el|hy|lt|tr)\b/i.test(String(locale)));
   }
@@ -277,7 +302,7 @@ ${value.stack}`;
   }
 
   // roost-sdk/dist/src/web/globals.js
-  Object.assign(globalThis, events_exports, fetch_exports, timers_exports, { console: console2, self: globalThis });
+  Object.assign(globalThis, events_exports, timers_exports, { console: console2, fetch: fetch2, Request, Response, self: globalThis });
   Math.random = host.random;
 
   // roost-sdk/dist/src/types.js
@@ -299,12 +324,12 @@ ${value.stack}`;
     }
     if (typeof value !== "object" || value === null)
       return value;
-    const part = (name, it) => withNulls(type && typeOfPart(type, value, name), it);
+    const part2 = (name, it) => withNulls(type && typeOfPart(type, value, name), it);
     if (Array.isArray(value))
-      return value.map((it, nth) => part(String(nth), it));
+      return value.map((it, nth) => part2(String(nth), it));
     if (typeof Reflect.get(value, "toJSON") === "function")
       return value;
-    return Object.fromEntries(Object.entries(value).map(([name, it]) => [name, part(name, it)]));
+    return Object.fromEntries(Object.entries(value).map(([name, it]) => [name, part2(name, it)]));
   }
   var listed = (members) => Object.entries(members).map(([name, value]) => ({ name, value }));
   var t = {
@@ -609,55 +634,97 @@ ${value.stack}`;
   };
 
   // roost-sdk/dist/src/guest/tasks.js
-  var ended;
+  var results;
+  var failure;
   function result() {
-    return ended?.();
+    if (failure)
+      throw failure.error;
+    return results;
   }
-  async function start(run) {
-    try {
-      const results = await run();
-      ended = () => results;
-    } catch (error) {
-      ended = () => {
-        throw error;
-      };
-    }
+  function succeed(...values) {
+    results = values;
+  }
+  function fail(error) {
+    failure = { error };
   }
   function effectRunner({ handler }) {
-    return (args, key) => start(async () => [await handler(args, { key })]);
+    return (args, key) => {
+      try {
+        Promise.resolve(handler(args, { key })).then(succeed, fail);
+      } catch (error) {
+        fail(error);
+      }
+    };
   }
-  async function callObject(...call) {
-    const [problem, value] = await completion(host.call(...call));
-    if (!problem)
-      return value;
-    throw Object.assign(new Problem(problem.status, problem.code, problem.detail), problem);
+
+  // roost-sdk/dist/src/guest/routes.js
+  var given;
+  function part(name) {
+    return given ? given[name] : host.request(name);
+  }
+  function defineLazily(object, name, make) {
+    let value;
+    const get = () => value ??= make();
+    const set = (assigned) => {
+      value = assigned;
+    };
+    Object.defineProperty(object, name, { get, set, enumerable: true, configurable: true });
+  }
+  var request = new Request("http://localhost");
+  defineLazily(request, "method", () => part("method").toUpperCase());
+  defineLazily(request, "url", () => new URL(part("url")).href);
+  defineLazily(request, "headers", () => new Headers(part("headers")));
+  defineLazily(request, content, () => part("bytes"));
+  var NO_OPTIONS = {};
+  var edge = {
+    body: void 0,
+    object(target, id, chosen = NO_OPTIONS) {
+      const { eachTime = false, ...options } = chosen;
+      return stub(target, (method, args) => {
+        return new Promise((resolve, reject) => {
+          const call = host.call(method, id, args, options, eachTime);
+          onCompletion(call, (problem, value) => {
+            if (!problem)
+              return resolve(value);
+            reject(Object.assign(new Problem(problem.status, problem.code, problem.detail), problem));
+          });
+        });
+      });
+    },
+    mintId: () => host.mintId()
+  };
+  for (const name of ["params", "caller", "site", "clientAddress"]) {
+    defineLazily(edge, name, () => part(name));
+  }
+  function respond(response) {
+    try {
+      if (!(response instanceof Response))
+        throw new TypeError("a route must return a Response");
+      const { status } = response;
+      if (given)
+        succeed({ response: { status, headers: [...response.headers] } }, response[content]);
+      else
+        succeed(status | 0, ...outgoing(response));
+    } catch (error) {
+      fail(error);
+    }
+  }
+  function refuse(error) {
+    if (error instanceof Problem)
+      succeed({ problem: { ...error } });
+    else
+      fail(error);
   }
   function routeRunner({ handler }) {
     return (head, bytes, body) => {
-      const { method, url, headers, params, caller, site, clientAddress } = head;
-      const edge = {
-        params,
-        body,
-        caller,
-        site,
-        clientAddress,
-        object: (target, id, { eachTime = false, ...options } = {}) => stub(target, (called, args) => callObject(called, id, args, options, eachTime)),
-        mintId: () => host.mintId()
-      };
-      return start(async () => {
-        try {
-          const request = new Request(url, { method, headers, body: bytes });
-          const response = await handler(request, edge);
-          if (!(response instanceof Response))
-            throw new TypeError("a route must return a Response");
-          const answer = { response: { status: response.status, headers: [...response.headers] } };
-          return [answer, await response.bytes()];
-        } catch (error) {
-          if (error instanceof Problem)
-            return [{ problem: { ...error } }];
-          throw error;
-        }
-      });
+      if (head)
+        given = { ...head, bytes };
+      edge.body = body;
+      try {
+        Promise.resolve(handler(request, edge)).then(respond, refuse);
+      } catch (error) {
+        refuse(error);
+      }
     };
   }
 
@@ -672,24 +739,24 @@ ${value.stack}`;
       let migration2;
       let expiry;
       const instance = new target();
-      for (const [member, part] of Object.entries(instance)) {
+      for (const [member, part2] of Object.entries(instance)) {
         const [path, names] = [`${name}.${member}`, { class: name, name: member }];
-        if (part instanceof Field) {
-          place(part, path, this.fields, names);
-        } else if (part instanceof Method || part instanceof Callback) {
-          place(part, path, this.methods, names);
-          this.handlers.push(synchronous(part.handler, path));
-          if (part instanceof Method)
-            stubs.push([member, part.place]);
-        } else if (part instanceof Migration && !migration2) {
-          migration2 = part;
-          synchronous(part.handler, path);
-        } else if (part instanceof Expiry && !expiry) {
-          expiry = part;
-        } else if (part instanceof Migration || part instanceof Expiry) {
+        if (part2 instanceof Field) {
+          place(part2, path, this.fields, names);
+        } else if (part2 instanceof Method || part2 instanceof Callback) {
+          place(part2, path, this.methods, names);
+          this.handlers.push(synchronous(part2.handler, path));
+          if (part2 instanceof Method)
+            stubs.push([member, part2.place]);
+        } else if (part2 instanceof Migration && !migration2) {
+          migration2 = part2;
+          synchronous(part2.handler, path);
+        } else if (part2 instanceof Expiry && !expiry) {
+          expiry = part2;
+        } else if (part2 instanceof Migration || part2 instanceof Expiry) {
           throw new TypeError(`\`${path}\`: a class has one migration and one expiry at most`);
         } else {
-          refuseState(path, part);
+          refuseState(path, part2);
         }
       }
       seal(name, instance, []);
@@ -718,7 +785,9 @@ ${value.stack}`;
     ["max", Infinity],
     ["expireAfterMs", Infinity],
     ["keyLifetimeMs", Infinity],
-    ["maxAttempts", Infinity]
+    ["maxAttempts", Infinity],
+    ["maxAtOnce", Infinity],
+    ["maxPerSecond", Infinity]
   ]);
   function refuseLostNumber(option, value) {
     if (typeof value !== "number" || Number.isFinite(value) || UNLIMITED.get(option) === value) {
@@ -726,11 +795,11 @@ ${value.stack}`;
     }
     throw new RangeError(`\`${option}\` cannot be ${value}`);
   }
-  function place(part, path, list2, names) {
-    if (part.place !== UNLISTED)
+  function place(part2, path, list2, names) {
+    if (part2.place !== UNLISTED)
       throw new TypeError(`\`${path}\` is listed in the app twice`);
-    part.place = list2.length;
-    list2.push({ ...part.declared, ...names });
+    part2.place = list2.length;
+    list2.push({ ...part2.declared, ...names });
   }
   function synchronous(handler, path) {
     if (handler.constructor === Function)
@@ -760,6 +829,7 @@ ${value.stack}`;
       migrations,
       effects: effects.map(effectRunner),
       routes: routes.map(routeRunner),
+      asksForRequests: true,
       turn,
       later,
       isRefusal: (thrown) => thrown instanceof Refusal,
@@ -977,12 +1047,18 @@ ${value.stack}`;
   // src/payments.ts
   var PAID = 200;
   var DECLINED = 402;
+  var bankLimits = { maxAtOnce: 50, maxPerSecond: 100 };
   var charge = effect(
-    { name: "charge", args: { order: t.string(), card, cents: t.int() }, returns: t.boolean() },
+    {
+      name: "charge",
+      args: { order: t.string(), card, cents: t.int() },
+      returns: t.boolean(),
+      ...bankLimits
+    },
     async (args) => await askBank("charges", args, [PAID, DECLINED]) === PAID
   );
   var refund = effect(
-    { name: "refund", args: { order: t.string() }, maxAttempts: Infinity },
+    { name: "refund", args: { order: t.string() }, maxAttempts: Infinity, ...bankLimits },
     async (args) => {
       await askBank("refunds", args, [PAID]);
     }

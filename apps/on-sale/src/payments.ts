@@ -8,14 +8,22 @@ import { card } from "./types.js";
 const PAID = 200;
 const DECLINED = 402;
 
+/** For each node that owns orders. So divide what the bank allows by the number of those. */
+const bankLimits = { maxAtOnce: 50, maxPerSecond: 100 };
+
 /** Gives false if the card was declined. After ten attempts with no answer, its callback is told. */
 export const charge = effect(
-  { name: "charge", args: { order: t.string(), card, cents: t.int() }, returns: t.boolean() },
+  {
+    name: "charge",
+    args: { order: t.string(), card, cents: t.int() },
+    returns: t.boolean(),
+    ...bankLimits,
+  },
   async (args) => (await askBank("charges", args, [PAID, DECLINED])) === PAID,
 );
 
 export const refund = effect(
-  { name: "refund", args: { order: t.string() }, maxAttempts: Infinity },
+  { name: "refund", args: { order: t.string() }, maxAttempts: Infinity, ...bankLimits },
   async (args) => {
     await askBank("refunds", args, [PAID]);
   },

@@ -54,6 +54,13 @@ impl std::ops::Add<Duration> for Timestamp {
     }
 }
 
+/// How many attempts at one of a tenant's effects a node may run, and begin in a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EffectLimits {
+    pub at_once: Option<std::num::NonZeroU32>,
+    pub per_second: Option<std::num::NonZeroU32>,
+}
+
 /// A tenant's classes, with their types erased.
 pub trait Classes: Send + Sync {
     fn class(&self, name: &str) -> Option<&ClassInfo>;
@@ -64,6 +71,10 @@ pub trait Classes: Send + Sync {
     /// How long one attempt at the effect may take.
     fn effect_timeout(&self, _name: &str) -> Duration {
         crate::limits::DEFAULT_EFFECT_TIMEOUT
+    }
+
+    fn effect_limits(&self, _name: &str) -> EffectLimits {
+        EffectLimits::default()
     }
 
     /// The longest `expire_after` that an earlier deploy has given the object since it was `written`.

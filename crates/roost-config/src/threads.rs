@@ -59,7 +59,7 @@ impl Threads {
     }
 
     /// The standard library heeds both the affinity mask and a container's quota.
-    fn cores(&self) -> usize {
+    pub fn cores(&self) -> usize {
         self.cores.or_else(|| available_parallelism().ok()).map_or(1, NonZero::get)
     }
 

@@ -10,7 +10,7 @@ use super::leader::Owner;
 use super::migration::NewbornStep;
 use super::object::object_of_alarm;
 use super::rows::ALARMS;
-use super::tasks::OldAskSearch;
+use super::tasks::{EffectLane, OldAskSearch};
 
 /// So many take about a slice of background work.
 const NEWBORNS_AT_ONCE: usize = 64;
@@ -75,14 +75,14 @@ impl Owner<'_> {
         }
     }
 
-    /// Gives a free place to the effect that has waited longest.
-    pub fn run_next_effect(&mut self) {
+    /// Gives a free place to the effect that has waited longest in the lane.
+    pub fn run_next_effect(&mut self, lane: EffectLane) {
         if !self.txn.log().has_room() || self.txn.is_entry_full() {
             self.state.log_full = true;
             return;
         }
         let now = self.txn.cx.now.instant;
-        let next = self.state.tasks.waiting_effects.pop(&mut self.node.effects.lock(), now);
+        let next = self.state.tasks.waiting_effects.pop(&mut self.node.effects.lock(), now, lane);
         if let Some(((key, id), task)) = next {
             self.with_object(&key, |owner, it| owner.tasks().run_waiting_effect(it, id, task));
         }

@@ -28,7 +28,7 @@ use super::object::{
     save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
-use super::tasks::{FailedCounts, OldAskSearch, OldTimerSearch, TaskState, Tasks};
+use super::tasks::{FailedCounts, FirstWait, OldAskSearch, OldTimerSearch, TaskState, Tasks};
 use super::time_checks::TimeChecks;
 use super::txn::{OwnerOutputs, RowWriter, Txn};
 
@@ -136,9 +136,9 @@ impl LeaderState {
         !self.log_full && (would_ring || !self.objects.queues.is_empty(queue))
     }
 
-    /// Since when its first effect has waited for a place, unless the log could not take its run.
-    pub fn effect_waits_since(&self) -> Option<Instant> {
-        self.tasks.waiting_effects.oldest().filter(|_| !self.log_full)
+    /// Its first effects that wait for a place, unless the log could not take their runs.
+    pub fn first_waits(&self, shard: ShardId) -> impl Iterator<Item = FirstWait> {
+        self.tasks.waiting_effects.firsts(shard).filter(|_| !self.log_full)
     }
 
     pub fn needs_flush(&self, cx: &Context, log: &Leader<'_>) -> bool {

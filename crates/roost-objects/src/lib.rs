@@ -142,7 +142,7 @@ impl Owners {
                 if let Some((_, mut state)) = self.leaders.remove(&shard) {
                     let mut places = self.shared.effects.lock();
                     state.tasks.waiting_effects.abandon(&mut places, cx.now.instant);
-                    places.note_first_wait(shard, None);
+                    places.note_first_waits(shard, std::iter::empty());
                     for ticket in state.output.effects_after(committed) {
                         places.free(&(ticket.object.clone(), ticket.id), ticket.run);
                     }
@@ -305,28 +305,27 @@ impl Owners {
     }
 
     fn run_waiting_effects(&mut self, cx: &mut Context, shards: &mut LedShards) {
-        let Some(shared) = self.next_to_run_an_effect().map(|_| Arc::clone(&self.shared)) else {
+        let Some(shared) = self.first_waits().next().map(|_| Arc::clone(&self.shared)) else {
             return self.shared.effects.lock().free_lapsed(cx.now.instant);
         };
         shared.effects.lock().free_lapsed(cx.now.instant);
         for _ in 0..EFFECTS_PER_FLUSH {
             self.note_first_waits(&mut shared.effects.lock());
-            let Some(first @ (_, shard)) = self.next_to_run_an_effect() else { break };
-            let claim = EffectPlaces::claim(&shared.effects, |it| it.has_place_for(first));
-            let Some((_claim, mut owner)) = claim.zip(self.owner(cx, shards, shard)) else { break };
-            owner.run_next_effect();
+            let (places, now) = (&shared.effects, cx.now.instant);
+            let claim = EffectPlaces::claim_for_waiter(places, now, self.first_waits());
+            let Some((first, _claim)) = claim else { break };
+            let Some(mut owner) = self.owner(cx, shards, first.shard) else { break };
+            owner.run_next_effect(first.lane);
         }
     }
 
     /// The places go to the effects that have waited longest, whichever threads lead their shards.
     fn note_first_waits(&self, places: &mut EffectPlaces) {
-        self.states()
-            .for_each(|(shard, it)| places.note_first_wait(shard, it.effect_waits_since()));
+        self.states().for_each(|(shard, it)| places.note_first_waits(shard, it.first_waits(shard)));
     }
 
-    /// The shard whose effect has waited longest, and since when.
-    fn next_to_run_an_effect(&self) -> Option<(Instant, ShardId)> {
-        self.states().filter_map(|(shard, it)| Some((it.effect_waits_since()?, shard))).min()
+    fn first_waits(&self) -> impl Iterator<Item = tasks::FirstWait> {
+        self.states().flat_map(|(shard, it)| it.first_waits(shard))
     }
 
     /// Completes each entry that is about to be sealed. Nothing may run between this and that.
@@ -357,7 +356,7 @@ impl Owners {
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
         let leaders = self.states().filter_map(|(_, state)| state.wake_at(cx));
         let place_at = |first| self.shared.effects.lock().next_place_at(cx.now.instant, first);
-        leaders.chain(self.next_to_run_an_effect().and_then(place_at)).min()
+        leaders.chain(self.first_waits().filter_map(place_at)).min()
     }
 
     /// The objects with the most turns in the last second, busiest first.

@@ -15,6 +15,7 @@ use roost_sdk::guest::{
     DEFAULT_EFFECT_TIMEOUT, DEFAULT_MAX_ATTEMPTS, Declared, VALID_TIMEOUT, is_valid_timeout,
 };
 use roost_sdk::limits::KEY_LIFETIME;
+use roost_sdk::runtime::EffectLimits;
 use roost_sdk::shape::Carried;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, Deserializer, Error};
@@ -130,11 +131,17 @@ pub struct Effect {
     #[serde(default, deserialize_with = "limit")]
     max_attempts: Option<Limit<NonZeroU32>>,
     timeout_ms: Option<u64>,
+    max_at_once: Option<NonZeroU32>,
+    max_per_second: Option<NonZeroU32>,
 }
 
 impl Effect {
     pub fn max_attempts(&self) -> u32 {
         self.max_attempts.map_or(DEFAULT_MAX_ATTEMPTS, |limit| limit.map_or(u32::MAX, u32::from))
+    }
+
+    pub fn limits(&self) -> EffectLimits {
+        EffectLimits { at_once: self.max_at_once, per_second: self.max_per_second }
     }
 
     pub fn timeout(&self) -> Duration {

@@ -31,6 +31,8 @@ pub struct Exports {
     pub migrations: Vec<Value>,
     pub effects: Vec<Value>,
     pub routes: Vec<Value>,
+    /// Whether its routes ask for the parts of their requests. Older ones are given them all.
+    pub asks_for_requests: bool,
     pub turn: Value,
     /// What a turn returns to have its callback answer. It is undefined in an older bundle.
     pub later: Value,
@@ -119,6 +121,7 @@ fn read_exports(js: &mut Js, all: Value) -> Result<(&'static Description, Export
         migrations: list(js, "migrations")?,
         effects: list(js, "effects")?,
         routes: list(js, "routes")?,
+        asks_for_requests: js.get_named(all, "asksForRequests")? == Value::bool(true),
         turn: js.get_named(all, "turn")?,
         later: js.get_named(all, "later")?,
         is_refusal: js.get_named(all, "isRefusal")?,

@@ -261,7 +261,7 @@ impl Session {
             return Ok(json!({"waiting": place}));
         };
         self.requests[place] = None;
-        let (status, headers) = (response.status().as_u16(), Headers::json_of(response.headers()));
+        let (status, headers) = (response.status().as_u16(), Headers::data_of(response.headers()));
         Ok(json!({"result": {"status": status, "headers": headers, "body": response.body()}}))
     }
 

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 use crate::awaited::{self, Misreading};
 use crate::limits::{DEFAULT_EFFECT_TIMEOUT, EFFECT_TIMEOUT, RESULT_BYTES};
+use crate::runtime::EffectLimits;
 use crate::shape::describe::Described;
 use crate::{Failure, lossless, outcome};
 
@@ -25,6 +27,10 @@ pub trait Effect: Described + Send + 'static {
     const MAX_ATTEMPTS: u32 = DEFAULT_MAX_ATTEMPTS;
     /// An attempt that has no result after this long is dropped, and counts as an error. 15 minutes at most.
     const TIMEOUT: Duration = DEFAULT_EFFECT_TIMEOUT;
+    /// Each node runs at most this many attempts at once for a tenant. The others wait, oldest first.
+    const MAX_AT_ONCE: u32 = u32::MAX;
+    /// Each node begins at most this many in any second for a tenant, evenly spaced.
+    const MAX_PER_SECOND: u32 = u32::MAX;
     type Output: Serialize;
 }
 
@@ -43,7 +49,7 @@ pub type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
 type Handler = dyn Fn(String, Bytes, bool) -> Attempt + Send + Sync;
 
 #[derive(Default)]
-pub(crate) struct EffectHandlers(BTreeMap<&'static str, (Arc<Handler>, Duration)>);
+pub(crate) struct EffectHandlers(BTreeMap<&'static str, (Arc<Handler>, Duration, EffectLimits)>);
 
 impl EffectHandlers {
     pub fn insert<E: Effect, F>(&mut self, handler: impl Fn(String, E) -> F + Send + Sync + 'static)
@@ -60,22 +66,38 @@ impl EffectHandlers {
             }
             .boxed()
         };
-        self.insert_untyped(E::NAME, E::TIMEOUT, Arc::new(untyped));
+        let limit = |most| {
+            assert!(most > 0, "the effect `{}` has a limit of 0, so it would never run", E::NAME);
+            NonZeroU32::new(most).filter(|_| most < u32::MAX)
+        };
+        let (at_once, per_second) = (limit(E::MAX_AT_ONCE), limit(E::MAX_PER_SECOND));
+        let limits = EffectLimits { at_once, per_second };
+        self.insert_untyped(E::NAME, E::TIMEOUT, limits, Arc::new(untyped));
     }
 
-    pub fn insert_untyped(&mut self, name: &'static str, timeout: Duration, handler: Arc<Handler>) {
+    pub fn insert_untyped(
+        &mut self,
+        name: &'static str,
+        timeout: Duration,
+        limits: EffectLimits,
+        handler: Arc<Handler>,
+    ) {
         assert!(is_valid_timeout(timeout), "the effect `{name}` needs {VALID_TIMEOUT}");
-        let earlier = self.0.insert(name, (handler, timeout));
+        let earlier = self.0.insert(name, (handler, timeout, limits));
         assert!(earlier.is_none(), "two effects are named `{name}`");
     }
 
     pub fn timeout(&self, name: &str) -> Duration {
-        self.0.get(name).map_or(DEFAULT_EFFECT_TIMEOUT, |&(_, timeout)| timeout)
+        self.0.get(name).map_or(DEFAULT_EFFECT_TIMEOUT, |&(_, timeout, _)| timeout)
+    }
+
+    pub fn limits(&self, name: &str) -> EffectLimits {
+        self.0.get(name).map(|&(.., limits)| limits).unwrap_or_default()
     }
 
     pub fn attempt(&self, name: &str, key: String, args: Bytes, is_awaited: bool) -> Attempt {
         let missing = || Failure::BadArguments(format!("the effect `{name}` has no handler"));
-        let handler = self.0.get(name).map(|(handler, _)| Arc::clone(handler)).ok_or_else(missing);
+        let handler = self.0.get(name).map(|(handler, ..)| Arc::clone(handler)).ok_or_else(missing);
         let caught =
             AssertUnwindSafe(async move { handler?(key, args, is_awaited).await }).catch_unwind();
         let panicked = |panic: Box<_>| Err(Failure::Panicked(panic_message(&*panic)));

@@ -37,6 +37,10 @@ impl Classes for WithDeploys {
         self.compiled.effect_timeout(name)
     }
 
+    fn effect_limits(&self, name: &str) -> roost_sdk::runtime::EffectLimits {
+        self.compiled.effect_limits(name)
+    }
+
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.compiled.class(name)
     }

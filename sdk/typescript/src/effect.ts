@@ -32,6 +32,10 @@ export interface EffectOptions<M extends Members> {
   maxAttempts?: number;
   /** An attempt that takes longer is dropped, as if it had thrown. 10 s by default, and 15 minutes at most. */
   timeoutMs?: number;
+  /** Each node runs at most this many attempts at once. The others wait, oldest first. */
+  maxAtOnce?: number;
+  /** Each node begins at most this many in any second, evenly spaced. */
+  maxPerSecond?: number;
 }
 
 export interface Attempt {

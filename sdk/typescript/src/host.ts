@@ -21,6 +21,18 @@ export interface TurnFacts {
   readonly restoredFrom: string | null;
 }
 
+/** What a route can ask about its request. */
+export interface RequestParts {
+  method: string;
+  url: string;
+  headers: [string, string][];
+  bytes: Uint8Array<ArrayBuffer>;
+  params: Record<string, string>;
+  caller: Caller | null;
+  site: string;
+  clientAddress: string;
+}
+
 /** Names something that the host is doing for an effect or a route. */
 export type Operation = number;
 
@@ -48,6 +60,7 @@ interface Host {
   fetch(head: unknown, body: Uint8Array): Operation;
   call(method: number, id: string, args: unknown, options: unknown, eachTime: unknown): Operation;
   cancel(operation: Operation): void;
+  request<Name extends keyof RequestParts>(name: Name): RequestParts[Name];
   mintId(): string;
   secret(name: string): string;
 

@@ -61,7 +61,7 @@ impl Exec {
             blocks,
             turns: Turns::default(),
             local_reads: LocalReads::new(&hub.views, client_runtimes.len()),
-            tenant: Tenant::default(),
+            tenant: Tenant::new(hub.folder().settings.threads.cores()),
             watch_mailbox: Arc::default(),
         });
         LocalReads::start(&node, client_runtimes)?;

@@ -4,16 +4,20 @@
 //! A run is logged only once it has a place, so its time starts when it does, and a node finishes
 //! as many effects under any backlog as it does with none. Nothing here is needed to take over: an
 //! effect that waits keeps a task, by which whoever owns its object then finds it.
+//!
+//! An effect that declares limits waits in a *lane* of its own, so that it holds up no other.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_api::runtime::EffectLimits;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::effect_limits::Limited;
 use crate::rows::TaskId;
 
 /// A run is awaited this long, or for its effect's own timeout if that is longer.
@@ -44,6 +48,20 @@ const SOONEST_RECHECK: Duration = Duration::from_secs(5);
 /// A backlog hovers about its limit, so a node counts as overloaded for this long after it was full.
 const OVERLOAD_SHOWN_FOR: Duration = Duration::from_secs(5);
 
+/// A shard looks again after this, if a place is free and is another's to take first.
+const AFTER_YOU: Duration = Duration::from_millis(1);
+
+/// The hash of an effect's tenant and name, or `None` for all that have no limits.
+pub type EffectLane = Option<u64>;
+
+/// The effect that has waited longest in one lane of one shard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FirstWait {
+    pub since: Instant,
+    pub shard: ShardId,
+    pub lane: EffectLane,
+}
+
 /// An object, and the id of one of its effects.
 pub type EffectId = (ObjectKey, u64);
 
@@ -70,8 +88,10 @@ pub struct EffectPlaces {
     by_tenant: Map<u64, usize>,
     /// How many effects of each object run or wait, by its hash. None has zero.
     by_object: Map<u64, usize>,
-    /// For each shard that could start an effect now, since when its first has waited.
-    first_waits: BTreeMap<ShardId, Instant>,
+    /// Of the shards that could start an effect now.
+    first_waits: Vec<FirstWait>,
+    /// By lane.
+    limited: Map<u64, Limited>,
     /// How many [`PlaceClaim`]s there are.
     claimed: usize,
     last_full: Option<Instant>,
@@ -96,11 +116,13 @@ fn count_down(counts: &mut Map<u64, usize>, key: u64) {
 }
 
 /// Keeps a free place from other threads while a run is logged.
-pub struct PlaceClaim<'a>(&'a Mutex<EffectPlaces>);
+pub struct PlaceClaim<'a>(&'a Mutex<EffectPlaces>, EffectLane);
 
 impl Drop for PlaceClaim<'_> {
     fn drop(&mut self) {
-        self.0.lock().claimed -= 1;
+        let mut places = self.0.lock();
+        places.claimed -= 1;
+        places.change_lane(self.1, |it| it.claimed -= 1);
     }
 }
 
@@ -132,30 +154,90 @@ impl PlaceCounts {
 }
 
 impl EffectPlaces {
-    pub fn claim(places: &Mutex<Self>, may: impl FnOnce(&Self) -> bool) -> Option<PlaceClaim<'_>> {
+    /// For an effect that has just come due.
+    pub fn claim_for_newcomer<'a>(
+        places: &'a Mutex<Self>,
+        now: Instant,
+        (object, name): (&ObjectKey, &str),
+        limits: EffectLimits,
+    ) -> Option<PlaceClaim<'a>> {
         let mut locked = places.lock();
-        may(&locked).then(|| {
-            locked.claimed += 1;
-            PlaceClaim(places)
-        })
+        let lane = locked.lane_of(now, object, name, limits);
+        let is_first = lane.is_none_or(|it| locked.limited[&it].waiting == 0);
+        let has_place = locked.is_open() || locked.has_spare_for(object, name);
+        let may_run = is_first && has_place && locked.room_in(now, lane) > 0;
+        may_run.then(|| locked.claim(places, lane))
+    }
+
+    /// For the oldest of `firsts` that may run now.
+    pub fn claim_for_waiter<'a>(
+        places: &'a Mutex<Self>,
+        now: Instant,
+        firsts: impl Iterator<Item = FirstWait>,
+    ) -> Option<(FirstWait, PlaceClaim<'a>)> {
+        let mut locked = places.lock();
+        let first = firsts.filter(|&it| locked.has_place_for(now, it)).min()?;
+        Some((first, locked.claim(places, first.lane)))
+    }
+
+    fn claim<'a>(&mut self, places: &'a Mutex<Self>, lane: EffectLane) -> PlaceClaim<'a> {
+        self.claimed += 1;
+        self.change_lane(lane, |it| it.claimed += 1);
+        PlaceClaim(places, lane)
+    }
+
+    /// A deploy can change the limits, so those of the latest effect to come due hold.
+    pub fn lane_of(
+        &mut self,
+        now: Instant,
+        of: &ObjectKey,
+        name: &str,
+        limits: EffectLimits,
+    ) -> EffectLane {
+        let lane = name_within_tenant(of, name);
+        if !self.limited.contains_key(&lane) {
+            if limits == EffectLimits::default() {
+                return None;
+            }
+            self.limited.retain(|_, it| !it.is_unused(now));
+        }
+        let limited = self.limited.entry(lane).or_default();
+        (limited.limits, limited.tenant) = (limits, tenant_of(of));
+        Some(lane)
+    }
+
+    fn change_lane(&mut self, lane: EffectLane, change: impl FnOnce(&mut Limited)) {
+        lane.and_then(|it| self.limited.get_mut(&it)).map(change);
+    }
+
+    fn running(&self, name: u64) -> usize {
+        self.counts.by_name.get(&name).copied().unwrap_or_default()
+    }
+
+    fn room_in(&self, now: Instant, lane: EffectLane) -> usize {
+        let room = |name| Some(self.limited.get(&name)?.room(now, self.running(name)));
+        lane.and_then(room).unwrap_or(usize::MAX)
     }
 
     fn free_places(&self) -> usize {
         self.at_once().saturating_sub(self.taken.len() + self.claimed)
     }
 
-    /// With `None`, the shard has no effect that it could start.
-    pub fn note_first_wait(&mut self, shard: ShardId, since: Option<Instant>) {
-        match since {
-            Some(since) => self.first_waits.insert(shard, since),
-            None => self.first_waits.remove(&shard),
-        };
+    /// Replaces all that was noted of the shard.
+    pub fn note_first_waits(&mut self, shard: ShardId, firsts: impl Iterator<Item = FirstWait>) {
+        self.first_waits.retain(|it| it.shard != shard);
+        self.first_waits.extend(firsts);
     }
 
-    /// Whether a place is left for the shard, once each that has waited longer has had one.
-    pub fn has_place_for(&self, (since, shard): (Instant, ShardId)) -> bool {
-        let longer = self.first_waits.iter().filter(|&(&other, &at)| (at, other) < (since, shard));
-        longer.filter(|&(&other, _)| other != shard).count() < self.free_places()
+    /// Whether a place is left for it, once each shard that has waited longer has had one.
+    fn has_place_for(&self, now: Instant, first: FirstWait) -> bool {
+        let longer =
+            || self.first_waits.iter().filter(|&&it| it < first && it.shard != first.shard);
+        let has_spare =
+            |name| self.limited.get(&name).is_some_and(|it| self.has_spare(it.tenant, name));
+        longer().filter(|it| it.lane == first.lane).count() < self.room_in(now, first.lane)
+            && (longer().filter(|it| self.room_in(now, it.lane) > 0).count() < self.free_places()
+                || first.lane.is_some_and(has_spare))
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -167,18 +249,25 @@ impl EffectPlaces {
     }
 
     /// Whether an effect that has just come due may run without passing another.
-    pub fn is_open(&self) -> bool {
-        self.free_places() > 0 && self.waiting == 0
+    fn is_open(&self) -> bool {
+        let in_own_lanes = || self.limited.values().map(|it| it.waiting).sum::<usize>();
+        self.free_places() > 0 && (self.waiting == 0 || self.waiting == in_own_lanes())
+    }
+
+    /// Whether an effect that comes due would pass the queue.
+    pub fn has_spare_for(&self, object: &ObjectKey, name: &str) -> bool {
+        let name = name_within_tenant(object, name);
+        self.limited.get(&name).is_none_or(|it| it.waiting == 0)
+            && self.has_spare(tenant_of(object), name)
     }
 
     /// One name may take half of them. The last quarter is for tenants that run few effects.
-    pub fn has_spare_for(&self, object: &ObjectKey, name: &str) -> bool {
+    fn has_spare(&self, tenant: u64, name: u64) -> bool {
         let spares = self.at_once() / PLACES_PER_SPARE;
         let has_few = |count: Option<&usize>| count.map_or(0, |&it| it) < spares / 2;
-        let kept =
-            if has_few(self.counts.by_tenant.get(&tenant_of(object))) { 0 } else { spares / 4 };
+        let kept = if has_few(self.counts.by_tenant.get(&tenant)) { 0 } else { spares / 4 };
         self.taken.len() + self.claimed < self.at_once() + spares - kept
-            && has_few(self.counts.by_name.get(&name_within_tenant(object, name)))
+            && has_few(self.counts.by_name.get(&name))
     }
 
     fn backlog(&self) -> usize {
@@ -211,8 +300,17 @@ impl EffectPlaces {
         self.by_object.get(&object.stable_hash()).copied().unwrap_or_default()
     }
 
-    pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
-        let (lapses, name) = (times_out + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
+    pub fn take(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+        effect: EffectId,
+        name: &str,
+        run: u32,
+    ) {
+        let (lapses, name) =
+            (now + timeout + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
+        self.change_lane(Some(name), |it| it.on_start(now));
         let place = Place { run, name, tenant: tenant_of(&effect.0), lapses };
         self.counts.add(&place);
         let object = effect.0.stable_hash();
@@ -250,8 +348,19 @@ impl EffectPlaces {
     }
 
     /// When a waiting effect may have a place, even if no result comes.
-    pub fn next_place_at(&self, now: Instant, first: (Instant, ShardId)) -> Option<Instant> {
-        if self.has_place_for(first) { Some(now) } else { self.first_lapse }
+    pub fn next_place_at(&self, now: Instant, first: FirstWait) -> Option<Instant> {
+        if self.has_place_for(now, first) {
+            return Some(now);
+        }
+        let name = first.lane.unwrap_or_default();
+        let limited = first.lane.and_then(|it| self.limited.get(&it));
+        match limited.filter(|it| it.free_places(self.running(name)) > 0) {
+            Some(it) if !it.pause(now).is_zero() => Some(now + it.pause(now)),
+            Some(it) if self.free_places() > 0 || self.has_spare(it.tenant, name) => {
+                Some(now + AFTER_YOU)
+            }
+            _ => self.first_lapse,
+        }
     }
 
     /// How long until the task of an effect that has to wait comes due again.
@@ -279,14 +388,16 @@ impl EffectPlaces {
         }
         assert_eq!(self.waiting, self.by_tenant.values().sum::<usize>());
         assert_eq!(self.waiting + self.taken.len(), self.by_object.values().sum::<usize>());
-        assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
+        assert_eq!(self.waiting, queues.map(|queue| queue.tasks.len()).sum::<usize>());
+        assert!(self.limited.values().map(|it| it.waiting).sum::<usize>() <= self.waiting);
     }
 
-    fn uncount(&mut self, now: Instant, (object, _): &EffectId) {
+    fn uncount(&mut self, now: Instant, lane: EffectLane, (object, _): &EffectId) {
         if self.is_backlog_full() {
             self.last_full = Some(now);
         }
         self.waiting -= 1;
+        self.change_lane(lane, |it| it.waiting -= 1);
         count_down(&mut self.by_tenant, tenant_of(object));
         count_down(&mut self.by_object, object.stable_hash());
     }
@@ -295,40 +406,58 @@ impl EffectPlaces {
 /// The effects of one shard that wait for a place. It may name some that have ended or left since.
 #[derive(Default)]
 pub struct EffectQueue {
-    /// Oldest first, with when each joined.
-    order: VecDeque<(Instant, EffectId)>,
+    /// Oldest first, with when each joined. None is empty.
+    lanes: BTreeMap<EffectLane, VecDeque<(Instant, EffectId)>>,
     /// The task that each of those had when it was last told to wait.
     tasks: Map<EffectId, TaskId>,
 }
 
 impl EffectQueue {
     /// An effect that is here already keeps its turn.
-    pub fn push(&mut self, places: &mut EffectPlaces, now: Instant, id: EffectId, task: TaskId) {
+    pub fn push(
+        &mut self,
+        places: &mut EffectPlaces,
+        now: Instant,
+        lane: EffectLane,
+        id: EffectId,
+        task: TaskId,
+    ) {
         if let Some(known) = self.tasks.get_mut(&id) {
             *known = task;
         } else if !places.is_queue_full() {
             places.waiting += 1;
             *places.by_tenant.entry(tenant_of(&id.0)).or_default() += 1;
             *places.by_object.entry(id.0.stable_hash()).or_default() += 1;
-            self.order.push_back((now, id.clone()));
+            places.change_lane(lane, |it| it.waiting += 1);
+            self.lanes.entry(lane).or_default().push_back((now, id.clone()));
             self.tasks.insert(id, task);
         }
     }
 
-    /// When the first joined.
-    pub fn oldest(&self) -> Option<Instant> {
-        self.order.front().map(|&(since, _)| since)
+    pub fn firsts(&self, shard: ShardId) -> impl Iterator<Item = FirstWait> {
+        self.lanes.iter().map(move |(&lane, order)| FirstWait { since: order[0].0, shard, lane })
     }
 
-    pub fn pop(&mut self, places: &mut EffectPlaces, now: Instant) -> Option<(EffectId, TaskId)> {
-        let (_, id) = self.order.pop_front()?;
-        places.uncount(now, &id);
+    pub fn pop(
+        &mut self,
+        places: &mut EffectPlaces,
+        now: Instant,
+        lane: EffectLane,
+    ) -> Option<(EffectId, TaskId)> {
+        let order = self.lanes.get_mut(&lane)?;
+        let (_, id) = order.pop_front()?;
+        if order.is_empty() {
+            self.lanes.remove(&lane);
+        }
+        places.uncount(now, lane, &id);
         self.tasks.remove_entry(&id)
     }
 
     /// The shard has another leader now, which will find these by their tasks.
     pub fn abandon(&mut self, places: &mut EffectPlaces, now: Instant) {
-        std::mem::take(self).order.iter().for_each(|(_, id)| places.uncount(now, id));
+        for (lane, order) in std::mem::take(self).lanes {
+            order.iter().for_each(|(_, id)| places.uncount(now, lane, id));
+        }
     }
 }
 
@@ -343,7 +472,7 @@ mod tests {
         for name in ["charge", "refund", "notify", "print"] {
             while places.is_open() || places.has_spare_for(&theirs, name) {
                 id += 1;
-                places.take(Instant(0), (theirs.clone(), id), name, 1);
+                places.take(Instant(0), EFFECT_TIMEOUT, (theirs.clone(), id), name, 1);
             }
         }
         assert!(places.taken.len() > EFFECTS_AT_ONCE);

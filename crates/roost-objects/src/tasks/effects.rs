@@ -95,14 +95,24 @@ impl Tasks<'_, '_> {
         } else if self.txn.cx.map.holds_effects(object.key.tenant()) {
             let wait = self.places.lock().recheck_held_after(now);
             self.plan_next_run(object, id, &mut record, wait);
-        } else if let Some(_claim) = EffectPlaces::claim(self.places, |it| {
-            it.is_open() || it.has_spare_for(&object.key, &record.effect.name)
-        }) {
-            self.run_effect(object, id, record);
         } else {
-            let wait = self.places.lock().recheck_after();
-            self.plan_next_run(object, id, &mut record, wait);
-            self.state.waiting_effects.push(&mut self.places.lock(), now, effect, record.task);
+            self.run_or_queue(object, id, record);
+        }
+    }
+
+    fn run_or_queue(&mut self, object: &mut Object, id: u64, mut record: EffectRecord) {
+        let (name, now) = (&record.effect.name, self.txn.cx.now.instant);
+        let classes = object.code.release().map_or(&*self.txn.cx.classes, |it| &*it.classes);
+        let limits = classes.effect_limits(name);
+        match EffectPlaces::claim_for_newcomer(self.places, now, (&object.key, name), limits) {
+            Some(_claim) => self.run_effect(object, id, record),
+            None => {
+                let wait = self.places.lock().recheck_after();
+                self.plan_next_run(object, id, &mut record, wait);
+                let (mut places, effect) = (self.places.lock(), (object.key.clone(), id));
+                let lane = places.lane_of(now, &object.key, &record.effect.name, limits);
+                self.state.waiting_effects.push(&mut places, now, lane, effect, record.task);
+            }
         }
     }
 
@@ -142,7 +152,8 @@ impl Tasks<'_, '_> {
         let wait = timeout + backoff(record.runs.saturating_sub(answered));
         let index = self.plan_next_run(object, id, &mut record, wait);
         self.places.lock().take(
-            self.txn.cx.now.instant + timeout,
+            self.txn.cx.now.instant,
+            timeout,
             (object.key.clone(), id),
             &record.effect.name,
             record.runs,

@@ -10,6 +10,7 @@ mod blocked;
 mod cancelled;
 mod closing;
 mod doubtful;
+mod effect_limits;
 mod effect_queue;
 mod effects;
 mod failed;
@@ -48,7 +49,8 @@ use self::closing::ClosingReviews;
 pub use self::doubtful::doubtful_row;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
-    EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,
+    EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLane, EffectLoad, EffectPlaces,
+    FirstWait,
 };
 pub use self::effects::EffectRecord;
 pub use self::failed::{failed_timer_in, is_failed_work_row};

@@ -21,7 +21,8 @@ pub fn add_effects(mut app: App, runner: &Runner) -> App {
                 })
                 .boxed()
         };
-        app = app.with_declared_effect(&effect.name, &effect.args, effect.timeout(), handler);
+        let (timeout, limits) = (effect.timeout(), effect.limits());
+        app = app.with_declared_effect(&effect.name, &effect.args, timeout, limits, handler);
     }
     app
 }

@@ -9,6 +9,7 @@ mod effect;
 mod fetch;
 mod leftovers;
 mod operations;
+mod request;
 mod route;
 
 use std::cell::RefCell;
@@ -37,6 +38,7 @@ pub const FUNCTIONS: &[HostFunction] = &[
     ("cancel", cancel),
     ("fetch", fetch::fetch),
     ("call", route::call),
+    ("request", request::part),
     ("mintId", route::mint_id),
     ("secret", secret),
 ];

@@ -91,8 +91,11 @@ impl Operations {
     }
 
     /// The number and the results of the next operation to end, or `None` if there is none to wait for.
+    /// It always yields, or a handler whose calls fail at once could loop past its timeout.
     pub async fn next(&mut self) -> Option<Vec<Data>> {
-        poll_fn(|context| {
+        let mut polls = 0;
+        let ended = poll_fn(|context| {
+            polls += 1;
             for (place, operation) in self.pending.iter_mut().enumerate() {
                 if let Poll::Ready(mut results) = operation.results.poll_unpin(context) {
                     results.insert(0, Data::Int(self.pending.remove(place).number.into()));
@@ -104,7 +107,11 @@ impl Operations {
             }
             if self.pending.is_empty() { Poll::Ready(None) } else { Poll::Pending }
         })
-        .await
+        .await;
+        if polls == 1 {
+            tokio::task::yield_now().await;
+        }
+        ended
     }
 
     /// What is left of the fetches and of the calls, once the handler has ended. Timeouts are dropped.

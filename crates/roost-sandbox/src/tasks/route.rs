@@ -5,23 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::StatusCode;
-use http::header::HOST;
-use http::uri::Authority;
 use roost_sdk::edge::{Edge, Problem, Response, Route};
 use roost_sdk::runtime::Address;
 use roost_sdk::shape::Declared;
 use roost_sdk::{App, Failure, Json, guest};
 use serde::Deserialize;
-use serde_json::{Map, json};
+use serde_json::json;
 use wasmtime::error::Context;
 use wasmtime::{Error, Result};
 
 use super::fetch::Headers;
-use super::{Runner, TaskScope};
+use super::{Runner, TaskScope, request};
 use crate::description::RouteAllow;
-use crate::program::{caller_json, listed, log_if_fault, text};
+use crate::program::{listed, log_if_fault, text};
 use crate::types::{Bounds, Data, Type};
-use crate::vm::{Arguments, Js, Value};
+use crate::vm::{Arguments, Js, Tag, Value};
 
 pub fn add_routes(mut app: App, runner: &Runner) -> Result<App> {
     for (place, described) in runner.program.description.routes.iter().enumerate() {
@@ -48,8 +46,10 @@ async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Pro
     let program = &runner.program;
     let route = &program.description.routes[place];
     let body = route.body.as_ref().map_or(Ok(Data::Absent), |it| checked_body(&edge, it))?;
-    let head = Data::of(request_head(&edge)).expect("it has only strings");
-    let bytes = Data::Bytes(edge.request().body().clone());
+    let [head, bytes] = match program.exports.asks_for_requests {
+        true => [Data::Absent, Data::Absent],
+        false => request::whole(&edge),
+    };
     let start = (program.exports.routes[place], vec![head, bytes, body]);
     let ended = runner.run(Some(Arc::new(edge)), Duration::MAX, false, start, read_answer).await;
     ended.unwrap_or_else(|fault| {
@@ -64,24 +64,7 @@ fn checked_body(edge: &Edge, expected: &'static Type) -> Result<Data, Problem> {
     expected.check_value(body, Bounds::Enforced).map_err(|error| edge.unfit_body(error))
 }
 
-fn request_head(edge: &Edge) -> serde_json::Value {
-    let request = edge.request();
-    let named = || Authority::try_from(request.headers().get(HOST)?.as_bytes()).ok();
-    let host = request.uri().authority().cloned().or_else(named);
-    let host = host.as_ref().map_or("localhost", Authority::as_str);
-    let scheme = edge.scheme();
-    let path = request.uri().path_and_query().map_or("/", |it| it.as_str());
-    json!({
-        "method": request.method().as_str(),
-        "url": format!("{scheme}://{host}{path}"),
-        "headers": Headers::json_of(request.headers()),
-        "params": Map::from_iter(edge.parameters().iter().map(|(name, it)| (name.clone(), json!(it)))),
-        "caller": edge.caller().map(caller_json),
-        "site": edge.site(),
-        "clientAddress": edge.client_address(),
-    })
-}
-
+/// Only a bundle that does not ask for its requests gives a response in this form.
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Answer {
@@ -101,9 +84,17 @@ enum Answer {
 
 fn read_answer(js: &mut Js, results: Value) -> Result<Result<Response, Problem>> {
     let (answer, body) = (js.item(results, 0)?, js.item(results, 1)?);
-    Ok(match Type::ANY.take(js, &[], answer, Bounds::Ignored)?.read_as()? {
+    let answer = if let Tag::Int(status) = answer.tag() {
+        let headers = js.item(results, 2)?;
+        Answer::Response { status: status.try_into()?, headers: Headers::read(js, headers)? }
+    } else {
+        Type::ANY.take(js, &[], answer, Bounds::Ignored)?.read_as()?
+    };
+    Ok(match answer {
         Answer::Response { status, headers } => {
-            let mut response = Response::new(js.contents(body)?.into());
+            let is_text = body.tag() == Tag::String;
+            let body = if is_text { js.lossy_text(body)?.into() } else { js.contents(body)? };
+            let mut response = Response::new(body.into());
             *response.status_mut() = status.try_into()?;
             *response.headers_mut() = headers.parse()?;
             Ok(response)
@@ -173,7 +164,7 @@ pub fn mint_id(js: &mut Js, _: Arguments) -> Result<Value> {
 }
 
 impl TaskScope {
-    fn edge(&self) -> Result<&Edge> {
+    pub(super) fn edge(&self) -> Result<&Edge> {
         self.edge.as_deref().context("only a route can call objects")
     }
 }

@@ -87,17 +87,20 @@ impl Image {
         ended.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    /// As [`Self::run`], but goes on from `state`, and saves in it what `work` changes.
+    /// As [`Self::run`], but goes on from `state`. If `work` has no output yet, that saves its changes.
     pub fn resume<T>(
         self: &Arc<Self>,
         state: &mut Suspended,
         run: Run,
-        work: impl FnOnce(&mut Js) -> Result<T>,
-    ) -> Result<T, Fault> {
+        work: impl FnOnce(&mut Js) -> Result<Option<T>>,
+    ) -> Result<Option<T>, Fault> {
         let mut instance = self.take_instance(run)?;
         state.apply(&mut instance)?;
         let ended = instance.attempt(work);
-        *state = Suspended::of(&mut instance);
+        state.parts = instance.memory.take_written(&mut instance.store);
+        if matches!(ended, Ok(None)) {
+            state.save(&mut instance);
+        }
         self.put_back(instance, &state.parts);
         ended
     }
@@ -161,12 +164,13 @@ fn prepare_heap(js: &mut Js) -> Result<()> {
 }
 
 impl Suspended {
-    fn of(Instance { store, memory, .. }: &mut Instance) -> Self {
-        let (parts, all) = (memory.take_written(store), memory.all(store));
-        let contents = Vec::from_iter(parts.iter().map(|part| &all[part.clone()])).concat();
-        let memory_bytes = all.len();
-        let notes = std::mem::take(&mut store.data_mut().notes);
-        Self { memory_bytes, parts, contents, notes }
+    fn save(&mut self, Instance { store, memory, .. }: &mut Instance) {
+        let all = memory.all(store);
+        self.contents.clear();
+        self.contents.reserve_exact(self.parts.iter().map(Range::len).sum());
+        self.parts.iter().for_each(|part| self.contents.extend_from_slice(&all[part.clone()]));
+        self.memory_bytes = all.len();
+        self.notes = std::mem::take(&mut store.data_mut().notes);
     }
 
     fn apply(&mut self, Instance { store, memory, .. }: &mut Instance) -> Result<()> {

@@ -43,7 +43,10 @@ impl Memory {
 
     pub fn grow_to(self, store: &mut impl AsContextMut, bytes: usize) -> Result<()> {
         let missing = bytes.saturating_sub(self.all(store).len());
-        self.heap.grow(store, missing.div_ceil(PAGE_BYTES) as u64).map(drop)
+        if missing > 0 {
+            self.heap.grow(store, missing.div_ceil(PAGE_BYTES) as u64)?;
+        }
+        Ok(())
     }
 
     pub fn refuel(self, store: &mut impl AsContextMut) {

@@ -111,9 +111,10 @@ impl App {
         name: &'static str,
         args: &'static dyn Declared,
         timeout: Duration,
+        limits: crate::runtime::EffectLimits,
         handler: impl Fn(String, Bytes, bool) -> Attempt + Send + Sync + 'static,
     ) -> Self {
-        self.effects.insert_untyped(name, timeout, Arc::new(handler));
+        self.effects.insert_untyped(name, timeout, limits, Arc::new(handler));
         self.effect_types.insert(name, Carried::declared("", false, args));
         self
     }
@@ -335,6 +336,10 @@ impl App {
 }
 
 impl Classes for App {
+    fn effect_limits(&self, name: &str) -> crate::runtime::EffectLimits {
+        self.effects.limits(name)
+    }
+
     fn effect_timeout(&self, name: &str) -> Duration {
         self.effects.timeout(name)
     }

@@ -25,6 +25,7 @@ mod deploys;
 mod directory;
 mod distant_members;
 mod effect_backlogs;
+mod effect_limits;
 mod failed_work;
 mod failover;
 mod far_objects;

@@ -8,7 +8,8 @@ import { Field } from "../state.js";
 import { type Class, defineStub } from "../stub.js";
 import { turn } from "../turn.js";
 import { settle } from "../web/operations.js";
-import { effectRunner, result, routeRunner } from "./tasks.js";
+import { routeRunner } from "./routes.js";
+import { effectRunner, result } from "./tasks.js";
 
 class Listing {
   readonly fields: object[] = [];
@@ -80,6 +81,8 @@ const UNLIMITED = new Map([
   ["expireAfterMs", Infinity],
   ["keyLifetimeMs", Infinity],
   ["maxAttempts", Infinity],
+  ["maxAtOnce", Infinity],
+  ["maxPerSecond", Infinity],
 ]);
 
 function refuseLostNumber(option: string, value: unknown): unknown {
@@ -126,6 +129,7 @@ export function link(app: App | undefined) {
     migrations,
     effects: effects.map(effectRunner),
     routes: routes.map(routeRunner),
+    asksForRequests: true,
     turn,
     later,
     isRefusal: (thrown: unknown) => thrown instanceof Refusal,

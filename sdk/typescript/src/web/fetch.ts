@@ -7,29 +7,65 @@ import { cancel, completion } from "./operations.js";
 
 type BodyInit = string | URLSearchParams | ArrayBuffer | ArrayBufferView | null | undefined;
 
-/** A copy of the body's bytes, and the content type that it implies. */
-function encode(body: BodyInit): [Uint8Array, string?] {
-  if (body === null || body === undefined) return [new Uint8Array()];
-  if (typeof body === "string") return [new TextEncoder().encode(body), "text/plain;charset=UTF-8"];
-  if (body instanceof URLSearchParams) {
-    return [encode(body.toString())[0], "application/x-www-form-urlencoded;charset=UTF-8"];
-  }
-  if (body instanceof ArrayBuffer) return [new Uint8Array(body).slice()];
+/** Text as it is, or a copy of other bytes. */
+function contentOf(body: BodyInit): string | Uint8Array {
+  if (typeof body === "string") return body;
+  if (body === null || body === undefined) return NO_BYTES;
+  if (body instanceof URLSearchParams) return body.toString();
+  if (body instanceof ArrayBuffer) return new Uint8Array(body).slice();
   if (!ArrayBuffer.isView(body)) throw new TypeError("a body is text, bytes or URLSearchParams");
-  return [new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice()];
+  return new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice();
 }
 
-const content = Symbol();
+function typeOf(body: BodyInit): string | undefined {
+  if (typeof body === "string") return "text/plain;charset=UTF-8";
+  if (body instanceof URLSearchParams) return "application/x-www-form-urlencoded;charset=UTF-8";
+}
 
+const NO_BYTES = new Uint8Array();
+
+/** The key of a body's bytes. `body.js` finds it as the only symbol of an empty `Response`. */
+export const content = Symbol();
+
+/** A body's text or bytes, and its headers' names and values in turn. */
+export let outgoing: (body: Body) => [string | Uint8Array, string[]];
+
+/** Most are text with no header but its type, and go to the host with no bytes or `Headers` made. */
 class Body {
-  readonly headers: Headers;
-  readonly [content]: Uint8Array;
+  #content: string | Uint8Array;
+  #type: string | undefined;
+  #headers: Headers | undefined;
 
-  constructor(body: BodyInit, headers: HeadersInit | undefined) {
-    const [bytes, type] = encode(body);
-    this[content] = bytes;
-    this.headers = new Headers(headers);
-    if (type && !this.headers.has("content-type")) this.headers.set("content-type", type);
+  static {
+    outgoing = (body) => {
+      if (body.#headers) return [body.#content, [...body.#headers].flat()];
+      return [body.#content, body.#type ? ["content-type", body.#type] : []];
+    };
+  }
+
+  constructor(body: BodyInit, headers: HeadersInit | undefined, type = typeOf(body)) {
+    this.#content = contentOf(body);
+    this.#type = type;
+    if (headers !== undefined) this.#setHeaders(headers);
+    if (this.#content === NO_BYTES) {
+      Object.defineProperty(this, content, { value: NO_BYTES, configurable: true });
+    }
+  }
+
+  #setHeaders(given?: HeadersInit): Headers {
+    const headers = new Headers(given);
+    if (this.#type && !headers.has("content-type")) headers.set("content-type", this.#type);
+    this.#headers = headers;
+    return headers;
+  }
+
+  get headers(): Headers {
+    return this.#headers ?? this.#setHeaders();
+  }
+
+  get [content](): Uint8Array {
+    if (typeof this.#content === "string") this.#content = new TextEncoder().encode(this.#content);
+    return this.#content;
   }
 
   async bytes(): Promise<Uint8Array> {
@@ -85,22 +121,22 @@ interface ResponseInit {
   headers?: HeadersInit;
 }
 
+const NO_INIT: ResponseInit = {};
+
 export class Response extends Body {
   readonly status: number;
   readonly statusText: string;
   readonly url: string = "";
 
-  constructor(body?: BodyInit, init: ResponseInit = {}) {
-    super(body, init.headers);
+  constructor(body?: BodyInit, init: ResponseInit = NO_INIT, type?: string) {
+    super(body, init.headers, type);
     this.status = init.status ?? 200;
     this.statusText = init.statusText ?? "";
     if (!(this.status >= 200 && this.status < 600)) throw new RangeError("a status is 200 to 599");
   }
 
-  static json(value: unknown, init: ResponseInit = {}): Response {
-    const headers = new Headers(init.headers);
-    if (!headers.has("content-type")) headers.set("content-type", "application/json");
-    return new Response(JSON.stringify(value), { ...init, headers });
+  static json(value: unknown, init?: ResponseInit): Response {
+    return new Response(JSON.stringify(value), init, "application/json");
   }
 
   static redirect(url: string | URL, status = 302): Response {

@@ -3,11 +3,11 @@
 import { host } from "../host.js";
 import { console } from "./console.js";
 import * as events from "./events.js";
-import * as fetching from "./fetch.js";
+import { fetch, Request, Response } from "./fetch.js";
 import "./locale.js";
 import * as timers from "./timers.js";
 
-Object.assign(globalThis, events, fetching, timers, { console, self: globalThis });
+Object.assign(globalThis, events, timers, { console, fetch, Request, Response, self: globalThis });
 
 // The engine's own generator keeps its state in memory, so it would repeat itself in every turn.
 Math.random = host.random;

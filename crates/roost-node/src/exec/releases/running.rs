@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use roost_config::{PastSpans, TenantApp};
-use roost_sdk::runtime::{ClassInfo, Classes, Completion, Failure, Invocation};
+use roost_sdk::runtime::{ClassInfo, Classes, Completion, EffectLimits, Failure, Invocation};
 use roost_sdk::shape::Gaps;
 use roost_sdk::{App, Timestamp, console};
 use rustix::time::{ClockId, clock_gettime};
@@ -89,10 +89,12 @@ impl Running {
         let mut handler = pin!(handler);
         let Some((release, source)) = release else { return handler.await };
         poll_fn(|cx| {
-            let began = thread_cpu_time();
+            let began = release.tenant.cpu.is_set().then(thread_cpu_time);
             let tenant = Arc::clone(&release.tenant);
             let step = RUNNING_FOR.sync_scope(tenant, || handler.as_mut().poll(cx));
-            release.tenant.cpu.charge(thread_cpu_time() - began, clock::instant());
+            if let Some(began) = began {
+                release.tenant.cpu.charge(thread_cpu_time() - began, clock::instant());
+            }
             release.keep_lines(|| source.clone());
             step
         })
@@ -118,6 +120,10 @@ impl Running {
 impl Classes for Running {
     fn effect_timeout(&self, name: &str) -> Duration {
         self.app.effect_timeout(name)
+    }
+
+    fn effect_limits(&self, name: &str) -> EffectLimits {
+        self.app.effect_limits(name)
     }
 
     fn class(&self, name: &str) -> Option<&ClassInfo> {

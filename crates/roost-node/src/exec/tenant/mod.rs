@@ -17,11 +17,14 @@ use roost_process::descriptors::Descriptors;
 use tokio::runtime;
 
 pub use self::known_secrets::KnownSecrets;
-use self::pool::Pool;
-pub use self::pool::Unfinished;
+use self::pool::{Pool, Terms};
+pub use self::pool::{Run, Unfinished};
 use self::spawned::{Home, start_runtime};
 
-#[derive(Default)]
+/// A busy route has a thread for each core. So that those keep no call waiting, each gets a third of the
+/// share that one of the node's own threads has.
+const NICENESS_OF_ROUTES: i32 = 5;
+
 pub struct Tenant {
     pub effects: Handlers,
     pub routes: Handlers,
@@ -40,6 +43,7 @@ pub struct LatestRun {
 /// Those of one kind. Nothing is started before its first use, since many nodes never need it.
 #[derive(Default)]
 pub struct Handlers {
+    terms: Terms,
     runtime: OnceLock<runtime::Handle>,
     compiled_in: Mutex<HashMap<String, Namesakes>>,
     deployed: Mutex<HashMap<String, Namesakes>>,
@@ -82,11 +86,22 @@ impl Handlers {
             let home = own.unwrap_or_else(|| Home::shared(self.runtime().clone()));
             Namesakes { home, pools: HashMap::default() }
         });
-        Arc::clone(pools.entry(tenant.into()).or_insert(Pool::new(name, home.clone())))
+        let terms = Terms { is_sandboxed: is_deployed, ..self.terms };
+        Arc::clone(pools.entry(tenant.into()).or_insert(Pool::new(name, home.clone(), terms)))
     }
 }
 
 impl Tenant {
+    pub fn new(cores: usize) -> Self {
+        let handlers = |niceness| Handlers {
+            terms: Terms { cores, niceness, ..Terms::default() },
+            ..Handlers::default()
+        };
+        let (secrets, effects_running) = Default::default();
+        let (effects, routes) = (handlers(0), handlers(NICENESS_OF_ROUTES));
+        Self { effects, routes, secrets, effects_running }
+    }
+
     /// Each name of an effect or a route that has run, and how many of its threads are stuck.
     pub fn stuck_threads(&self) -> HashMap<String, usize> {
         let mut stuck = HashMap::default();

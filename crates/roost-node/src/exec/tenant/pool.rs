@@ -1,19 +1,23 @@
-//! The threads that poll one handler's futures: one, and one more for each that is blocked.
+//! The threads that poll one handler's futures: as many as it keeps busy, up to one for each core, and one
+//! more for each that is blocked.
 //!
 //! Tokio's own workers would not do. One that blocks keeps the task that it has just woken, and can
 //! leave every socket and timer unwatched.
 
 use std::collections::VecDeque;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use roost_process::side_thread;
 use tokio::runtime;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::own_task::OwnTask;
 use super::spawned::Home;
@@ -23,23 +27,41 @@ pub(super) const MAX_THREADS: usize = 16;
 const BLOCKED_AFTER: Duration = Duration::from_millis(20);
 /// After this long it is reported.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
-/// Spare threads stay for this long after a blocked poll, since the next may block too.
+/// Spare threads stay for this long after a blocked poll, since the next may block too. An idle one
+/// waits for as long.
 const SPARES_STAY: Duration = Duration::from_secs(1);
+/// To wake a thread costs as much as a short poll, so tasks rather wait this long for one that is awake.
+const SHORT_WAIT: Duration = Duration::from_micros(100);
 
 pub struct Pool {
     name: String,
     runtime: runtime::Handle,
     thread_name: String,
+    terms: Terms,
     state: Mutex<State>,
-    has_work: Condvar,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    pub cores: usize,
+    /// Added to that of its threads.
+    pub niceness: i32,
+    /// Such code yields by itself, and needs no [`OwnTask`].
+    pub is_sandboxed: bool,
 }
 
 #[derive(Default)]
 struct State {
     ready: VecDeque<Arc<Task>>,
     threads: usize,
+    /// The last is woken first, since its caches are warm, and so that the others come to leave.
+    idle: Vec<Thread>,
     /// When each poll that is under way began.
     polls: Vec<Instant>,
+    /// A moving mean.
+    usual_poll: Duration,
+    /// Since the last look, a task has had no thread to spare it a long wait.
+    was_short_of_threads: bool,
     spares_stay_until: Option<Instant>,
     is_watched: bool,
 }
@@ -73,9 +95,8 @@ pub enum Unfinished {
 }
 
 impl Pool {
-    pub fn new(name: &str, Home { runtime, thread_name }: Home) -> Arc<Self> {
-        let (state, has_work) = Default::default();
-        Arc::new(Self { name: name.into(), runtime, thread_name, state, has_work })
+    pub fn new(name: &str, Home { runtime, thread_name }: Home, terms: Terms) -> Arc<Self> {
+        Arc::new(Self { name: name.into(), runtime, thread_name, terms, state: Mutex::default() })
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -83,13 +104,14 @@ impl Pool {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Run<T> {
         let (sender, output) = oneshot::channel();
-        let future: BoxFuture<'static, ()> = Box::pin(async move {
-            let _ = sender.send(future.await);
-        });
-        let runtime = self.runtime.clone();
-        // Made at its first poll, so a run that waits for a thread costs little.
-        let future: BoxFuture<'static, ()> =
-            Box::pin(async { OwnTask::new(runtime, future).await });
+        let future = future.map(|output| drop(sender.send(output)));
+        let future = if self.terms.is_sandboxed {
+            AssertUnwindSafe(future).catch_unwind().map(drop).boxed()
+        } else {
+            let (runtime, future) = (self.runtime.clone(), future.boxed());
+            // Made at its first poll, so a run that waits for a thread costs little.
+            async { OwnTask::new(runtime, future).await }.boxed()
+        };
         let state = Mutex::new(TaskState { future: Some(future), ..TaskState::default() });
         let task = Arc::new(Task { pool: Arc::clone(self), state });
         task.wake_by_ref();
@@ -111,26 +133,33 @@ impl Pool {
         if state.threads == 0 {
             self.add_thread(&mut state);
         }
-        let was_watched = std::mem::replace(&mut state.is_watched, true);
+        let (was_watched, woken) = (std::mem::replace(&mut state.is_watched, true), state.helper());
         drop(state);
-        self.has_work.notify_one();
+        woken.inspect(Thread::unpark);
         if !was_watched {
             self.runtime.spawn(Arc::clone(self).watch());
         }
     }
 
-    /// Doubles the threads whenever tasks wait and all are blocked. Ends once none waits.
+    /// Doubles the threads whenever they are too few or all blocked, so no waker pays for starting one.
+    /// Ends once no task waits.
     async fn watch(self: Arc<Self>) {
         loop {
             sleep(BLOCKED_AFTER).await;
             let mut state = self.state.lock();
-            if state.free_threads() == 0 {
+            state.helper().inspect(Thread::unpark);
+            let free = state.free_threads();
+            let mut wanted = 0;
+            if free == 0 {
                 // No thread would take these out.
                 state.ready.retain(|task| !task.state.lock().is_cancelled);
-                let room = MAX_THREADS - state.threads;
-                let more = state.threads.max(1).min(state.ready.len()).min(room);
-                (0..more).for_each(|_| self.add_thread(&mut state));
+                wanted = state.ready.len();
             }
+            if std::mem::take(&mut state.was_short_of_threads) {
+                wanted = wanted.max(self.terms.cores.saturating_sub(state.threads));
+            }
+            let more = wanted.min(state.threads.max(1)).min(MAX_THREADS - state.threads);
+            (0..more).for_each(|_| self.add_thread(&mut state));
             state.is_watched = !state.ready.is_empty();
             if !state.is_watched {
                 return;
@@ -147,6 +176,8 @@ impl Pool {
     }
 
     fn work(&self) {
+        // A thread may always lower its own priority, unless a filter forbids the call.
+        let _ = rustix::process::nice(self.terms.niceness);
         let _inside = self.runtime.enter();
         let mut state = self.state.lock();
         loop {
@@ -155,25 +186,55 @@ impl Pool {
                 state.polls.push(began);
                 MutexGuard::unlocked(&mut state, || task.poll());
                 state.end_poll(began);
-            } else if state.threads == 1 {
-                self.has_work.wait(&mut state);
-            } else {
-                self.has_work.wait_for(&mut state, SPARES_STAY);
-            }
-            let are_spares_kept = state.spares_stay_until.is_some_and(|at| Instant::now() < at);
-            if !are_spares_kept && state.free_threads() > 1 {
-                state.threads -= 1;
-                // It may have been woken for a task.
-                self.has_work.notify_one();
-                return;
+                if state.threads > self.terms.cores && state.has_spare() {
+                    break;
+                }
+            } else if !rest(&mut state) && state.has_spare() {
+                break;
             }
         }
+        state.threads -= 1;
+        state.helper().inspect(Thread::unpark);
     }
 }
 
+/// Says whether the thread was woken for a task. The last one waits for as long as that takes.
+fn rest(state: &mut MutexGuard<'_, State>) -> bool {
+    let (me, is_last) = (thread::current(), state.threads == 1);
+    let is_me = |it: &Thread| it.id() == me.id();
+    let until = Instant::now() + SPARES_STAY;
+    state.idle.push(me.clone());
+    while let Some(place) = state.idle.iter().rposition(is_me) {
+        let left = until.saturating_duration_since(Instant::now());
+        if !is_last && left.is_zero() {
+            state.idle.remove(place);
+            return !state.ready.is_empty();
+        }
+        let park = || if is_last { thread::park() } else { thread::park_timeout(left) };
+        MutexGuard::unlocked(state, park);
+    }
+    true
+}
+
 impl State {
+    /// An idle thread that is to be woken, if tasks would otherwise wait for long.
+    fn helper(&mut self) -> Option<Thread> {
+        let soon_free = self.threads - self.idle.len() - self.polls_as_old_as(SHORT_WAIT);
+        let ahead = self.ready.len().checked_sub(1)? as u32;
+        if self.usual_poll * ahead < SHORT_WAIT * soon_free as u32 {
+            return None;
+        }
+        self.was_short_of_threads |= self.idle.is_empty();
+        self.idle.pop()
+    }
+
+    fn has_spare(&self) -> bool {
+        self.spares_stay_until.is_none_or(|at| Instant::now() >= at) && self.free_threads() > 1
+    }
+
     fn polls_as_old_as(&self, age: Duration) -> usize {
-        self.polls.iter().filter(|began| began.elapsed() >= age).count()
+        let now = Instant::now();
+        self.polls.iter().filter(|&&began| now - began >= age).count()
     }
 
     fn free_threads(&self) -> usize {
@@ -183,7 +244,9 @@ impl State {
     fn end_poll(&mut self, began: Instant) {
         let position = self.polls.iter().position(|&it| it == began);
         self.polls.swap_remove(position.expect("it was added as it began"));
-        if began.elapsed() >= BLOCKED_AFTER {
+        let took = began.elapsed();
+        self.usual_poll = (self.usual_poll * 7 + took) / 8;
+        if took >= BLOCKED_AFTER {
             self.spares_stay_until = Some(Instant::now() + SPARES_STAY);
         }
     }
@@ -243,7 +306,12 @@ impl Wake for Task {
 impl<T> Run<T> {
     /// Waits for its output, however long that takes, if it begins within `patience`.
     pub async fn output(mut self, patience: Duration) -> Result<T, Unfinished> {
-        let output = match timeout(patience, &mut self.output).await {
+        self.output_if_begun_by(Instant::now() + patience).await
+    }
+
+    /// It may be called again if it is dropped before its end.
+    pub async fn output_if_begun_by(&mut self, latest: Instant) -> Result<T, Unfinished> {
+        let output = match timeout_at(latest, &mut self.output).await {
             Ok(output) => output,
             Err(_) if self.task.cancel_if(|it| !it.has_begun) => {
                 return Err(Unfinished::NeverBegan);
@@ -266,13 +334,18 @@ mod tests {
 
     use futures_util::future::join_all;
     use tokio::task::yield_now;
+    use tokio::time::timeout;
 
     use super::*;
 
     const LONG: Duration = Duration::from_secs(60);
 
     fn pool() -> Arc<Pool> {
-        Pool::new("test", Home::shared(runtime::Handle::current()))
+        pool_on(Terms::default())
+    }
+
+    fn pool_on(terms: Terms) -> Arc<Pool> {
+        Pool::new("test", Home::shared(runtime::Handle::current()), terms)
     }
 
     async fn until(pool: &Pool, holds: impl Fn(&State) -> bool) {
@@ -340,10 +413,27 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_costs_no_thread() {
-        let pool = pool();
-        let panicked = pool.spawn(async { panic!("on purpose") }).output(LONG).await;
-        assert_eq!(panicked, Err::<(), _>(Unfinished::Panicked));
-        assert_eq!(pool.spawn(async { 1 }).output(LONG).await, Ok(1));
+        for is_sandboxed in [false, true] {
+            let pool = pool_on(Terms { is_sandboxed, ..Terms::default() });
+            let panicked = pool.spawn(async { panic!("on purpose") }).output(LONG).await;
+            assert_eq!(panicked, Err::<(), _>(Unfinished::Panicked));
+            assert_eq!(pool.spawn(async { 1 }).output(LONG).await, Ok(1));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_busy_handler_that_never_blocks_gets_a_thread_for_each_core_until_it_is_idle() {
+        let pool = pool_on(Terms { cores: 4, is_sandboxed: true, ..Terms::default() });
+        let busy = || async {
+            loop {
+                thread::sleep(SHORT_WAIT);
+                yield_now().await;
+            }
+        };
+        let runs: Vec<Run<()>> = (0..100).map(|_| pool.spawn(busy())).collect();
+        until(&pool, |state| state.polls.len() >= 4).await;
+        drop(runs);
+        until(&pool, |state| state.threads == 1).await;
     }
 
     #[tokio::test]

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -19,10 +18,10 @@ use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
 use roost_sdk::{Caller, Priority, Secrets};
-use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
 use super::on_behalf::OnBehalf;
+use super::route_run::RouteRun;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
@@ -32,16 +31,12 @@ use crate::control::secrets;
 use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
 use crate::exec::crash::Witnessed;
 use crate::exec::releases::Running;
-use crate::exec::tenant::Unfinished;
 use crate::front::Front;
 use crate::front::client::admission::Who;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place, call_log};
 use crate::reply::{Name, Problem, Response};
 
-pub const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
-/// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
-const BEGINS_WITHIN: Duration = Duration::from_secs(4);
 /// A route with fewer runs than this may begin one even though others have all the node's places.
 const FEW_RUNS: usize = 64;
 
@@ -140,27 +135,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
-    // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
-    // answers even if a task that a handler has spawned blocks that runtime.
-    let handling = routes.runtime().spawn(async move {
-        let _share = share;
-        timeout(ANSWERS_WITHIN, run.output(BEGINS_WITHIN)).await
-    });
-    let handled = tokio::select! {
+    let mut response = tokio::select! {
         biased;
-        handled = timeout(ANSWERS_WITHIN, handling) => handled,
+        answered = RouteRun::new(run, share, routes.runtime()).output() => answered??,
         () = node.exec.blocks.until_crashed(&*work) => {
             return Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown));
-        }
-    };
-    let mut response = match handled {
-        Ok(Ok(Ok(Ok(response)))) => response?,
-        Ok(Ok(Ok(Err(Unfinished::NeverBegan)))) => {
-            return Err(Problem::new(503, "unavailable", "this route's threads are all taken"));
-        }
-        _ => {
-            let detail = "the edge handler did not answer in time";
-            return Err(Problem::new(504, "handler_timeout", detail).with_outcome(Outcome::Unknown));
         }
     };
     exchange.may_overdraw |= has_written.load(Relaxed);

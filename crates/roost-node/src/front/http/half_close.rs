@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
-use super::edge;
+use super::route_run::ANSWERS_WITHIN;
 use super::inlet::{Rule, Source};
 
 /// Longer than a call may wait. A request whose body is whole then gets a route's time too.
@@ -74,7 +74,7 @@ impl Rule for HalfClose {
         ready!(deadline.as_mut().poll(cx));
         if !*is_extended && !progress.is(Stage::Arriving) {
             *is_extended = true;
-            deadline.set(sleep(edge::ANSWERS_WITHIN));
+            deadline.set(sleep(ANSWERS_WITHIN));
         }
         deadline.as_mut().poll(cx).map(Ok)
     }
@@ -107,7 +107,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_half_close_waits_for_the_slowest_route_unless_it_cuts_a_body() {
-        assert!(end_is_kept_for(Stage::Handling).await > edge::ANSWERS_WITHIN);
+        assert!(end_is_kept_for(Stage::Handling).await > ANSWERS_WITHIN);
         assert_eq!(end_is_kept_for(Stage::Arriving).await, Duration::from_secs(5));
     }
 }

@@ -28,6 +28,7 @@ mod placing;
 mod query_headers;
 pub mod renewal;
 mod repeats;
+mod route_run;
 mod route_work;
 mod routes;
 mod seldom;

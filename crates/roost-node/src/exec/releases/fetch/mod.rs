@@ -1,31 +1,33 @@
 //! Makes the requests of a deployed app's `fetch`, to public addresses unless the operator allows more.
 //!
-//! The addresses that are checked are the ones that are dialled, so a name cannot change in between. A
-//! redirect is not followed, and no connection is used twice.
+//! Each request looks its host up and is checked afresh. It then goes to one of the addresses that were
+//! checked, whether on a new connection or a kept one, so a name cannot change in between. A redirect is
+//! not followed, and nothing that may have been received is sent again.
+
+mod connection;
+mod kept;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
-use http::{Request, Response};
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper_util::rt::TokioIo;
+use http::header::{ACCEPT, CONTENT_LENGTH, HOST, TRANSFER_ENCODING, USER_AGENT};
+use http::{HeaderValue, Request, Response};
+use http_body_util::Full;
 use roost_config::{ClusterConfig, Mode, NodeFolder, Settings};
+use roost_process::descriptors::Descriptors;
 use roost_sandbox::Fetch;
 use roost_sdk::EffectError;
-use roost_sdk::limits::RESULT_BYTES;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 
-use super::running::{RUNNING_FOR, Tenant};
-
-const MAX_HEADERS: usize = 1000;
+use self::connection::{Connection, Unanswered};
+use self::kept::{Kept, Origin};
+use super::running::RUNNING_FOR;
 
 /// Networks that are private, local, shared, reserved or for groups, each with its prefix's length.
 const NOT_PUBLIC: [([u8; 4], u32); 13] = [
@@ -49,6 +51,7 @@ pub struct GuardedFetch {
     configs: watch::Receiver<Arc<ClusterConfig>>,
     own_settings: Arc<Settings>,
     tls: TlsConnector,
+    kept: Arc<Kept>,
 }
 
 struct Guard {
@@ -65,22 +68,19 @@ impl GuardedFetch {
             .expect("the provider has the default versions");
         let tls = Arc::new(tls.with_root_certificates(roots).with_no_client_auth());
         let own_settings = folder.settings.clone().into();
-        Self { configs: folder.configs(), own_settings, tls: tls.into() }
+        let kept = Kept::new(Descriptors::of_process().effects);
+        Self { configs: folder.configs(), own_settings, tls: tls.into(), kept }
     }
 
-    /// Two tenants may run one loaded release, so this goes by whose handler is running.
-    fn guard_of_running_handler(&self) -> Guard {
+    fn guard_of(&self, tenant: &str) -> Guard {
         let config = self.configs.borrow();
-        let hosts_of = |tenant: &Arc<Tenant>| {
-            config.settings.private_hosts(&tenant.name, &self.own_settings).to_vec()
-        };
         Guard {
-            private_hosts: RUNNING_FOR.try_with(hosts_of).unwrap_or_default(),
+            private_hosts: config.settings.private_hosts(tenant, &self.own_settings).to_vec(),
             allows_loopback: config.mode == Mode::Dev,
         }
     }
 
-    async fn send(self, guard: Guard, request: Request<Bytes>) -> Result<Response<Bytes>> {
+    async fn send(self, tenant: String, request: Request<Bytes>) -> Result<Response<Bytes>> {
         let (mut head, body) = request.into_parts();
         let url = std::mem::take(&mut head.uri);
         let is_secure = match url.scheme_str() {
@@ -98,53 +98,51 @@ impl GuardedFetch {
         if body.is_empty() && ["POST", "PUT", "PATCH"].contains(&head.method.as_str()) {
             head.headers.insert(CONTENT_LENGTH, 0.into());
         }
-        let request = Request::from_parts(head, Full::new(body));
+        head.headers.entry(USER_AGENT).or_insert(HeaderValue::from_static("roost"));
+        head.headers.entry(ACCEPT).or_insert(HeaderValue::from_static("*/*"));
+        let mut request = Request::from_parts(head, Full::new(body));
 
-        let addresses = roost_dns::SERVERS.resolve(&roost_dns::host_and_port(&url)).await?;
-        guard.check(authority.host(), &addresses)?;
-        let socket = roost_dns::dial(addresses).await?.socket;
-        if !is_secure {
-            return exchange(socket, request).await;
+        let origin = Origin { tenant, is_secure, server: roost_dns::host_and_port(&url) };
+        let addresses = roost_dns::SERVERS.resolve(&origin.server).await?;
+        self.guard_of(&origin.tenant).check(authority.host(), &addresses)?;
+        loop {
+            let (is_new, mut connection) = match self.kept.take(&origin, &addresses) {
+                Some(kept) => (false, kept),
+                None => (true, self.connect(authority.host(), is_secure, &addresses).await?),
+            };
+            match connection.exchange(request).await {
+                Ok(response) => {
+                    self.kept.keep(origin, connection);
+                    return Ok(response);
+                }
+                Err(Unanswered::Unsent(unsent)) if !is_new => request = *unsent,
+                Err(Unanswered::Unsent(_)) => bail!("the server closed the connection at once"),
+                Err(Unanswered::Failed(why)) => return Err(why),
+            }
         }
-        let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned())?;
-        exchange(self.tls.connect(name, socket).await?, request).await
+    }
+
+    async fn connect(&self, host: &str, is_secure: bool, to: &[SocketAddr]) -> Result<Connection> {
+        let roost_dns::Dialled { address, socket, .. } = roost_dns::dial(to.to_vec()).await?;
+        if !is_secure {
+            return Connection::over(socket, address).await;
+        }
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+        Connection::over(self.tls.connect(name, socket).await?, address).await
     }
 }
 
 impl Fetch for GuardedFetch {
+    /// Two tenants may run one loaded release, so this goes by whose handler is running.
     fn fetch(
         &self,
         request: Request<Bytes>,
     ) -> BoxFuture<'static, Result<Response<Bytes>, EffectError>> {
-        let sending = self.clone().send(self.guard_of_running_handler(), request);
-        Box::pin(async { sending.await.map_err(|why| format!("{why:#}").into()) })
+        let (fetcher, tenant) = (self.clone(), RUNNING_FOR.try_with(|it| it.name.clone()));
+        Box::pin(async {
+            fetcher.send(tenant?, request).await.map_err(|why| format!("{why:#}").into())
+        })
     }
-}
-
-/// It spawns no task, so dropping it closes the connection.
-async fn exchange(
-    socket: impl AsyncRead + AsyncWrite + Unpin,
-    request: Request<Full<Bytes>>,
-) -> Result<Response<Bytes>> {
-    let mut http1 = hyper::client::conn::http1::Builder::new();
-    http1.max_headers(MAX_HEADERS).allow_obsolete_multiline_headers_in_responses(true);
-    let (mut sender, connection) = http1.handshake(TokioIo::new(socket)).await?;
-    let answer = async move {
-        let (head, body) = sender.send_request(request).await?.into_parts();
-        match Limited::new(body, RESULT_BYTES).collect().await {
-            Ok(body) => Ok(Response::from_parts(head, body.to_bytes())),
-            Err(why) if why.is::<LengthLimitError>() => {
-                bail!("an answer has at most {} MiB", RESULT_BYTES >> 20)
-            }
-            Err(why) => Err(anyhow!(why).context("the answer broke off")),
-        }
-    };
-    // A connection that breaks fails the answer too.
-    let carry = async {
-        drop(connection.await);
-        std::future::pending().await
-    };
-    tokio::select! { answer = answer => answer, never = carry => never }
 }
 
 impl Guard {
@@ -174,26 +172,7 @@ fn is_public(address: IpAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
-
     use super::*;
-
-    async fn read(answer: String) -> Result<Response<Bytes>> {
-        let (ours, mut theirs) = duplex(1 << 16);
-        let serve = async move {
-            theirs.read_u8().await.unwrap();
-            theirs.write_all(answer.as_bytes()).await.unwrap();
-        };
-        tokio::join!(exchange(ours, Request::default()), serve).0
-    }
-
-    #[tokio::test]
-    async fn an_answer_may_have_many_or_folded_headers_and_one_that_is_cut_says_so() {
-        let fields = "x-many: 1\r\n".repeat(120) + "x-folded: a\r\n b\r\ncontent-length: 2\r\n";
-        let with_body = |body| read(format!("HTTP/1.1 200 OK\r\n{fields}\r\n{body}"));
-        assert_eq!(with_body("ok").await.unwrap().headers()["x-folded"], "a b");
-        assert_eq!(with_body("o").await.unwrap_err().to_string(), "the answer broke off");
-    }
 
     /// It opens no socket.
     fn admits(guard: &Guard, host: &str, addresses: &[&str]) -> bool {
