@@ -28,7 +28,8 @@ async fn no_url_or_redirect_reaches_a_private_host_that_the_operator_has_not_nam
         (closed.local_addr().unwrap().port(), open.local_addr().unwrap().port());
     tokio::spawn(async move {
         let answer = format!(
-            "HTTP/1.1 302 Found\r\nlocation: http://127.0.0.1:{port}/\r\ncontent-length: 0\r\n\r\n"
+            "HTTP/1.1 302 Found\r\nlocation: http://127.0.0.1:{port}/\r\ncontent-length: 0\r\n\
+             connection: close\r\n\r\n"
         );
         while let Ok((mut socket, _)) = open.accept().await {
             socket.read_u8().await.unwrap();

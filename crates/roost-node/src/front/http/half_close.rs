@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
-use super::route_run::ANSWERS_WITHIN;
 use super::inlet::{Rule, Source};
+use super::route_run::ANSWERS_WITHIN;
 
 /// Longer than a call may wait. A request whose body is whole then gets a route's time too.
 /// A client that has left looks the same, and keeps its connection as long.
