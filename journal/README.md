@@ -152,6 +152,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [steady-tests](steady-tests.md) | Pauses find the tests that load does not |
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
+| [where-the-time-goes](where-the-time-goes.md) | The full size beside its limit, by stage, machine and thread, before and after each large change |
+| [quiet-checkpoints](quiet-checkpoints.md) | Freed memory is kept for a minute, so that the next generation of rows reuses it |
 | [full-size](full-size.md) | 240 unchanged nodes on one machine, in dilated time |
 | [cost-of-the-six-rules](cost-of-the-six-rules.md) | The on-sale in one metro, before and after the rules |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |

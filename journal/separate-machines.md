@@ -299,3 +299,8 @@ On 240, the smooth seed that had given 13 / 191 ms now left 1.0% without an answ
 - Holders now took mostly 250 to 700 MiB, and the copies' thread 30% of a core on average. Far snapshot reads were no quicker, but the overload hides what that change gave.
 - With a site and its nearest neighbour frozen, every orphaned cart was answered within 1.8 s. Near writes to the lost site's objects then went from a p99 of 30 ms to 5 to 7 s, and were at 2 to 3 s when the run ended. That is not traced.
 - The rough run passed the time limit that I had set, since drawing its requests took 100 s on the slowest machine. The run with deploys was cut off for the same lack of time.
+
+## Questions for the redesigned threads
+
+The new threads trade wake-ups and packets for shorter waits. A dilated run charges a packet what loopback costs, and a wake-up 25 µs. Both are several times dearer between virtual machines, whose hosts also withhold time.
+Does the gain over the release hold there, at a site's peak and at three times that, and what does it cost in processor time? Ten machines are the fewest with two metros, and so with far links.

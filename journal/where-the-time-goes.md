@@ -1,0 +1,56 @@
+# Where the time goes
+
+One table for each large change, from `scripts/full-size --keep run --profile` and `scripts/time-table run`. All figures are dilated: 240 nodes of eight cores, 2 million requests/s, smooth, K = 0.58.
+
+**The limit** of a near write is its best network path under that moment's slow links, in four hops, plus one sync of 0.3 ms and five wake-ups of 25 µs. A commit in three hops can beat it by a little.
+The job is a stream of requests, so a *phase* is a stage of a write, and machines are ranked by their own p50 and p99 in that stage. Stages are traced in the warm-up, while the sales open, and include far writes.
+A thread's shares come from a profile, scaled to its measured load. "Sending" and "receiving" are the kernel's part. TLS and encoding count as computing. Nobody waits for the disk, since syncs are asynchronous: the stage *sync* has that time.
+
+## Before the threads were redesigned (4339ca8d)
+
+Seed 2, over 2 s, on twelve cores beside compilers.
+
+| Near writes, ms | p50 | p99 |
+| --- | --- | --- |
+| Measured | 6.4 | 14.8 |
+| The limit: best path, a sync, five wake-ups | 4.0 | 7.5 |
+| Beyond the path | 3.1 | 9.7 |
+
+| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
+| --- | --- | --- | --- | --- |
+| A near write, by its owner | 5.57 / 8.32 | 8.26 / 14.14 | 10.94 / 43.26 | par6 / gru6 |
+| Follower reports | 0.86 / 1.80 | 1.10 / 3.30 | 1.50 / 15.01 | par7-0 / par7-0 |
+| Gateway awaits copies | 0.63 / 2.40 | 0.96 / 3.90 | 2.10 / 38.02 | par3-0 / gru4-0 |
+| Gateway sends | 0.26 / 0.68 | 0.35 / 1.20 | 0.62 / 190.08 | jnb2-0 / kef1-0 |
+| Owner replies | 1.80 / 8.30 | 3.60 / 15.01 | 50.02 / 51.01 | hnl1-0 / hnl1-0 |
+| Packet waits | 0.19 / 0.89 | 0.39 / 1.50 | 0.83 / 4.10 | gru6-0 / jnb2-0 |
+| Round is held up | 0.00 / 0.14 | 0.00 / 0.30 | 0.00 / 0.36 | yyz5-0 / par6-0 |
+| Round works | 0.47 / 1.10 | 0.60 / 1.60 | 0.71 / 3.20 | fra2-0 / ams1-0 |
+| Sync | 0.43 / 0.88 | 0.58 / 1.30 | 0.77 / 2.70 | fra8-0 / ams1-0 |
+
+| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The calmer 90% | client | 0.74 | 17% | 1% | 0% | 0% | 1% | 80% |
+| The calmer 90% | copies | 0.12 | 11% | 0% | 0% | 0% | 0% | 88% |
+| The calmer 90% | driver | 0.95 | 84% | 7% | 2% | 1% | 2% | 5% |
+| The calmer 90% | shard | 0.04 | 3% | 0% | 0% | 0% | 0% | 97% |
+| The busiest 3 | client | 1.74 | 39% | 3% | 0% | 0% | 1% | 56% |
+| The busiest 3 | copies | 0.18 | 18% | 0% | 0% | 0% | 0% | 82% |
+| The busiest 3 | driver | 0.98 | 83% | 10% | 2% | 0% | 2% | 2% |
+| The busiest 3 | shard | 1.39 | 37% | 0% | 0% | 0% | 1% | 62% |
+
+**The machines were not busy, but one thread of each was.** A calm node used 1.9 of its eight cores, and its driver 95% of one. Every stage is one or two of that driver's rounds.
+
+**The last ones were last because they had more work, and a slow link.** No machine was slower than another, and nothing failed.
+
+- The owners with most misses each lead a hot sale, at up to 51,000 turns a second. Their rounds are twice the median's. On seed 1, two of them had two thirds of all misses.
+- Three quarters of the misses were on objects with a slow link aimed at them. The way round it leaves 2.5 ms for the software, which took 5 to 6 there.
+- `gru6` had a shard thread at 85%, with hot objects sharing a shard. That is a cliff: a build that was a tenth dearer took two such threads to 93%, and the p99 of the whole run to 98 ms.
+- `hnl1` and `kef1` are lone sites, whose followers are far.
+
+So the work went to the driver's round, to everything else that the driver did, and to hot objects.
+
+| The same day, over 3 s on seed 1, with checkpoints | p50 | p99 | Beyond the path | CPU, bytes and packets a request |
+|---|---|---|---|---|
+| Release 0.4.0 | 5.6 | 14.0 | 2.3 / 8.0 | 213 µs, 1,854, 1.43 |
+| 4339ca8d | 5.5 | 12.9 | 2.3 / 6.9 | 208 µs, 1,844, 1.45 |
