@@ -304,3 +304,19 @@ On 240, the smooth seed that had given 13 / 191 ms now left 1.0% without an answ
 
 The new threads trade wake-ups and packets for shorter waits. A dilated run charges a packet what loopback costs, and a wake-up 25 µs. Both are several times dearer between virtual machines, whose hosts also withhold time.
 Does the gain over the release hold there, at a site's peak and at three times that, and what does it cost in processor time? Ten machines are the fewest with two metros, and so with far links.
+
+Ten 8-core EPYC machines, `world-10.json`, smooth, 100,000 objects, 10 s, in turn on the same seeds. The new build had far links, shard threads, readers and the driver's short passes, but not runs of calls or the cheaper door. It was built in 64 codegen units, and the release in one.
+
+| Near writes, p50 / p99 in ms | Release 0.4.0 | The new threads |
+|---|---|---|
+| 8,333 requests/s a site | 14.5 / 95 · 16.6 / 84 · 11.1 / 69 | 13.0 / 79 · 12.0 / 65 · 13.6 / 73 |
+| Requests/s for each core there | 5,110 to 5,450 | 4,420 to 4,520 |
+| Packets for each write there | 2.5 to 2.9 | 3.0 |
+| 25,000 a site, one run each | 16.8 / 5,501, and 353 unanswered | 16.8 / 208, all answered |
+| The floor at 8,333, pooled over both metros | 6.9 / 29 · 5.8 / 42 | |
+
+No answer was wrong. **The hosts withheld 29 to 38% of the time that the machines wanted to run at peak, and up to 69% on one,** and the generators were 5 to 8 ms late at p99. So this set cannot show a gain of 3 ms.
+
+- At peak the new threads are no worse, and perhaps better: the two ranges overlap. They cost 18% more processor time. The p99 is about twice the floor's, where the target is 1.25 times.
+- At three times the peak the release fell behind, and the new build did not. That is one run each.
+- The floor's one metro took 10 to 21 ms at p99, and its other 24 to 64. Which machines a metro gets matters more than which build it runs.
