@@ -3,7 +3,6 @@
 //! Fault runs leave it out and draw each step's length at random. With it, a step takes as long as
 //! its work, nothing that it sends leaves before it ends, and what arrives meanwhile waits.
 
-use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::time::Duration;
 
@@ -109,12 +108,16 @@ impl CpuCosts {
 pub(crate) struct Meter {
     since: Duration,
     efforts: Efforts,
-    shard_threads: BTreeMap<usize, Effort>,
+    shard_threads: Vec<Effort>,
 }
 
 impl Meter {
+    pub fn new(shard_threads: usize) -> Self {
+        Self { shard_threads: vec![Effort::default(); shard_threads], ..Self::default() }
+    }
+
     pub fn count_round(&mut self, shard_thread: usize, took: Duration) {
-        self.shard_threads.entry(shard_thread).or_default().count_round(took);
+        self.shard_threads[shard_thread].count_round(took);
     }
 
     /// For a round of the driver that `ends` then.
@@ -123,10 +126,11 @@ impl Meter {
         self.efforts.withheld += round.stalled;
         self.efforts.calls += calls;
         let span = Some(ends - self.since).filter(|&span| span >= MEASURE_EVERY)?;
+        let threads = self.shard_threads.len();
         let Self { efforts, shard_threads, .. } =
-            std::mem::replace(self, Self { since: ends, ..Self::default() });
-        let busiest_shard_thread = shard_threads.into_values().max().unwrap_or_default();
-        Some(Efforts { span, busiest_shard_thread, ..efforts }.into())
+            std::mem::replace(self, Self { since: ends, ..Self::new(threads) });
+        let mean_shard_thread = Effort::mean(shard_threads.into_iter(), threads);
+        Some(Efforts { span, mean_shard_thread, ..efforts }.into())
     }
 }
 

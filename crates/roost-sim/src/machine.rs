@@ -285,7 +285,7 @@ impl Sim {
             cadence: Cadence::new(self.shard_threads),
             owes_flush: false,
             idle_steps: 0,
-            meter: Meter::default(),
+            meter: Meter::new(self.shard_threads),
         });
         if std::mem::replace(&mut machine.lifespans, self.lifespans.clone()) != self.lifespans {
             self.lifespans_set = self.true_time();

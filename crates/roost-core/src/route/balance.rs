@@ -25,10 +25,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const REPORT_LASTS: Duration = Duration::from_secs(2);
 /// A write costs an owner about as much as this many reads.
 const WORK_OF_A_WRITE: u32 = 3;
-/// A node that needs this share of a thread's time takes no shard. Its own objects would pay for that.
+/// A node that needs this share of its threads' time takes no shard. Its own objects would pay for that.
+/// Below it, a shard is behind for want of room in its log or on its own thread, and would be anywhere.
 const BUSY: f32 = 0.7;
-/// Below this a shard is behind for want of room in its log, which no other leader would have either.
-const IDLE: f32 = 0.4;
 /// A write waits for several rounds, so with these it cannot end in 10 ms.
 const LONG_ROUNDS: Duration = Duration::from_micros(1500);
 /// A handover holds calls up, so it is not worth it for a burst or a pause.
@@ -109,13 +108,15 @@ impl Balance {
         self.measure(now, shards);
         self.filled_by.take_if(|(_, at)| now - *at >= FILLING_WORK_KEPT);
         self.neighbours.retain(|_, (_, at)| now - *at < REPORT_LASTS);
-        let strain = match std::mem::take(&mut self.was_behind) && load.busy >= IDLE {
+        let is_busy = |needed: f32| needed * self.slowdown() >= BUSY;
+        let strain = match self.was_behind && is_busy(load.needed) {
             true => Strain::Behind,
             // Withheld time makes each round longer, and an input likelier to meet one.
             false if self.wait * self.slowdown().powi(2) >= 1.0 => Strain::Slow,
-            false if self.needed * self.slowdown() >= BUSY => Strain::Busy,
+            false if is_busy(self.needed) => Strain::Busy,
             false => Strain::Calm,
         };
+        self.was_behind = false;
         self.strained = (strain >= Strain::Slow).then(|| self.strained.unwrap_or(now));
         let patience =
             if strain == Strain::Behind { ACTS_WHEN_BEHIND_FOR } else { ACTS_WHEN_SLOW_FOR };

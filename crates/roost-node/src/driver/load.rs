@@ -53,10 +53,10 @@ impl LoadMeter {
         let has_run = clock::thread_time();
         let ran = has_run.saturating_sub(std::mem::replace(&mut self.had_run, has_run)).min(span);
         metrics.driver_micros.add(ran.as_micros() as u64);
-        let busiest_shard_thread = shards.take_effort();
-        metrics.shard_thread_micros.add(busiest_shard_thread.time.as_micros() as u64);
+        let (busiest_runner, mean_shard_thread) = shards.take_efforts();
+        metrics.shard_thread_micros.add(busiest_runner.time.as_micros() as u64);
         let (driver, withheld) = (Effort { time: ran, rounds }, hold_ups.take_withheld());
         metrics.driver_withheld_micros.add(withheld.as_micros() as u64);
-        Some(Efforts { span, driver, busiest_shard_thread, withheld, calls }.into())
+        Some(Efforts { span, driver, mean_shard_thread, withheld, calls }.into())
     }
 }

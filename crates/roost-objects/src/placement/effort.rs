@@ -19,16 +19,12 @@ impl Effort {
         self.rounds += 1;
     }
 
-    /// Of a pool of `threads` that share these jobs: its busiest job's, or its mean thread's if that
-    /// is more. Its busiest thread would say less, since that one takes all the short jobs.
-    pub fn of_pool(jobs: impl Iterator<Item = Self>, threads: usize) -> Self {
-        let (mut busiest, mut all) = (Self::default(), Self::default());
-        for job in jobs {
-            busiest = busiest.max(job);
-            all = Self { time: all.time + job.time, rounds: all.rounds + job.rounds };
-        }
+    /// Of each of so many threads that share these jobs.
+    pub fn mean(jobs: impl Iterator<Item = Self>, threads: usize) -> Self {
+        let (time, rounds) =
+            jobs.fold((Duration::ZERO, 0), |all, job| (all.0 + job.time, all.1 + job.rounds));
         let threads = threads.max(1) as u32;
-        busiest.max(Self { time: all.time / threads, rounds: all.rounds / threads })
+        Self { time: time / threads, rounds: rounds / threads }
     }
 
     fn round(self) -> Duration {
@@ -41,7 +37,8 @@ impl Effort {
 pub struct Efforts {
     pub span: Duration,
     pub driver: Effort,
-    pub busiest_shard_thread: Effort,
+    /// Not the busiest: one shard that fills a thread would fill it on any node, and holds up no other.
+    pub mean_shard_thread: Effort,
     /// How long the driver had work and was given no processor.
     pub withheld: Duration,
     /// Requests and turns.
@@ -50,7 +47,7 @@ pub struct Efforts {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
-    /// The share of the time that the busiest thread ran.
+    /// The share of the time that the driver ran, or the mean shard thread if that is more.
     pub busy: f32,
     /// How long it ran for each round.
     pub round: Duration,
@@ -63,14 +60,14 @@ pub struct Load {
 }
 
 impl From<Efforts> for Load {
-    fn from(Efforts { span, driver, busiest_shard_thread, withheld, calls }: Efforts) -> Self {
+    fn from(Efforts { span, driver, mean_shard_thread, withheld, calls }: Efforts) -> Self {
         let share = |time: Duration| time.min(span).div_duration_f32(span);
-        let busiest = driver.max(busiest_shard_thread);
+        let busiest = driver.max(mean_shard_thread);
         let fullness = driver.round().min(FULL_ROUND).div_duration_f32(FULL_ROUND);
         Self {
             busy: share(busiest.time),
             round: busiest.round(),
-            needed: share(busiest_shard_thread.time).max(share(driver.time) * fullness),
+            needed: share(mean_shard_thread.time).max(share(driver.time) * fullness),
             withheld: share(withheld),
             calls_per_second: calls as f32 / span.as_secs_f32(),
         }

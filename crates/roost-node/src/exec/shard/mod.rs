@@ -120,11 +120,12 @@ impl ShardThreads {
         idle.filter_map(|(_, mailbox)| mailbox.wake_at()).chain(recheck).min()
     }
 
-    /// Since the last call: that of the busiest runner, or of the mean thread if that is more.
-    pub fn take_effort(&self) -> Effort {
+    /// Since the last call: that of the busiest runner, and that of the mean thread.
+    pub fn take_efforts(&self) -> (Effort, Effort) {
         let mailboxes = &mut self.state.lock().mailboxes;
+        let busiest = mailboxes.iter().map(|it| it.effort).max().unwrap_or_default();
         let efforts = mailboxes.iter_mut().map(|it| std::mem::take(&mut it.effort));
-        Effort::of_pool(efforts, self.woken.len())
+        (busiest, Effort::mean(efforts, self.woken.len()))
     }
 
     fn wake_if_worth_it(&self, mut state: MutexGuard<'_, State>, now: Instant) {
