@@ -361,19 +361,25 @@ pub struct Changes {
 impl Changes {
     #[inline]
     pub fn is_empty(&self) -> bool {
+        !self.stores() && self.events.is_empty()
+    }
+
+    /// Whether they raise the version of an object that has data.
+    #[inline]
+    pub fn stores(&self) -> bool {
         let Self {
             delete,
             rows,
             timers,
             messages,
             effects,
-            events,
+            events: _,
             answered_by: _,
             only_migrates: _,
             reads_time: _,
         } = self;
-        let stores = *delete || !rows.is_empty() || !timers.is_empty();
-        !stores && messages.is_empty() && effects.is_empty() && events.is_empty()
+        let edits = *delete || !rows.is_empty() || !timers.is_empty();
+        edits || !messages.is_empty() || !effects.is_empty()
     }
 
     /// When the timer `name` is to make `call` again, if that is all that changes.

@@ -2,12 +2,16 @@
 //!
 //! A turn owns all that it reads. While a slow handler runs, the driver can go on feeding the node
 //! from another thread, so leases are kept and other objects are served.
+//!
+//! A busy object's turn may be a *run* of several calls, and then stands for one of them at a time. However
+//! it is ended, that ends its current call, and those after it go back to their queue.
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_api::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release, Rows};
-use roost_objects::{OwnerTicket, OwnerTurn};
+use roost_objects::{OwnerCall, OwnerTicket};
 use roost_raft::RunnerId;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
@@ -46,7 +50,7 @@ pub struct Handler(HandlerInput);
 
 #[derive(Clone)]
 enum HandlerInput {
-    Owner(Arc<OwnerTurn>),
+    Owner(OwnerCall),
     Copy(Arc<PreparedTurn<()>>),
 }
 
@@ -73,7 +77,7 @@ impl Deref for Turn {
 
 impl Turn {
     pub(crate) fn on_owner(runner: RunnerId, ticket: OwnerTicket) -> Self {
-        let handler = Handler(HandlerInput::Owner(Arc::clone(&ticket.turn)));
+        let handler = Handler(HandlerInput::Owner(ticket.current.clone()));
         Self { ticket: Ticket::Owner(runner, ticket), handler }
     }
 
@@ -103,6 +107,39 @@ impl Turn {
         matches!(self.ticket, Ticket::Watch(_))
     }
 
+    #[inline]
+    pub fn is_run(&self) -> bool {
+        matches!(&self.ticket, Ticket::Owner(_, ticket) if ticket.is_for_run())
+    }
+
+    /// Ends the current call of a run. Returns whether the turn now stands for the next. If not, it
+    /// must be [stopped](Self::stop_run).
+    #[must_use]
+    pub fn end_call(&mut self, result: HandlerResult, took: Duration) -> bool {
+        let (Ticket::Owner(_, ticket), HandlerInput::Owner(call)) =
+            (&mut self.ticket, &mut self.handler.0)
+        else {
+            unreachable!("only owners make runs")
+        };
+        let goes_on = ticket.end_call(result.0, took);
+        call.follow(&ticket.current);
+        goes_on
+    }
+
+    /// Ends a run with the calls that have ended, which may be none.
+    pub fn stop_run(mut self) -> FinishedTurn {
+        let Ticket::Owner(_, ticket) = &mut self.ticket else { unreachable!("it is no run") };
+        ticket.stop_run();
+        self.skip(Problem::Unavailable)
+    }
+
+    /// Makes this the turn of its current call alone, so that a slow call holds up no others. Returns
+    /// the end of the rest of its run, which must reach the runner first.
+    pub fn cut_run(&mut self) -> Option<FinishedTurn> {
+        let Ticket::Owner(runner, ticket) = &mut self.ticket else { return None };
+        Some(OpenTurn(Ticket::Owner(*runner, ticket.cut_run()?)).give_back())
+    }
+
     /// Ends the turn without running it. Its caller is told to try again.
     pub fn skip(self, problem: Problem) -> FinishedTurn {
         FinishedTurn { ticket: self.ticket, result: Box::new(Err(problem)) }
@@ -128,7 +165,7 @@ impl FinishedTurn {
 
 impl Ticket {
     fn is_for_task(&self) -> bool {
-        matches!(self, Self::Owner(_, ticket) if ticket.turn.is_for_task())
+        matches!(self, Self::Owner(_, ticket) if ticket.current.is_for_task())
     }
 }
 
@@ -136,7 +173,7 @@ impl Handler {
     #[inline]
     pub fn object(&self) -> &ObjectKey {
         match &self.0 {
-            HandlerInput::Owner(turn) => turn.object(),
+            HandlerInput::Owner(call) => call.object(),
             HandlerInput::Copy(turn) => &turn.object,
         }
     }
@@ -144,7 +181,7 @@ impl Handler {
     #[inline]
     pub fn call(&self) -> &Call {
         match &self.0 {
-            HandlerInput::Owner(turn) => turn.call(),
+            HandlerInput::Owner(call) => call.call(),
             HandlerInput::Copy(turn) => &turn.call,
         }
     }
@@ -152,7 +189,7 @@ impl Handler {
     #[inline]
     pub fn caller(&self) -> &Caller {
         match &self.0 {
-            HandlerInput::Owner(turn) => turn.caller(),
+            HandlerInput::Owner(call) => call.caller(),
             HandlerInput::Copy(turn) => &turn.caller,
         }
     }
@@ -161,7 +198,7 @@ impl Handler {
     #[inline]
     pub fn release(&self) -> Option<&Release> {
         match &self.0 {
-            HandlerInput::Owner(turn) => turn.release.as_ref(),
+            HandlerInput::Owner(call) => call.turn.release.as_ref(),
             HandlerInput::Copy(turn) => turn.release.as_ref(),
         }
     }
@@ -174,26 +211,34 @@ impl Handler {
     /// Of the request that caused it. A turn on a copy has none, since it may answer many.
     #[inline]
     pub fn trace(&self) -> Option<&TraceId> {
-        if let HandlerInput::Owner(turn) = &self.0 { turn.trace() } else { None }
+        if let HandlerInput::Owner(call) = &self.0 { call.trace() } else { None }
     }
 
     /// Whether a client or a callback is to hear of its failure. Otherwise only operators read that.
     #[inline]
     pub fn is_awaited(&self) -> bool {
-        !matches!(&self.0, HandlerInput::Owner(turn) if !turn.is_awaited())
+        !matches!(&self.0, HandlerInput::Owner(call) if !call.is_awaited())
     }
 
     #[inline]
     pub fn rows(&self) -> Arc<dyn Rows> {
         match &self.0 {
-            HandlerInput::Owner(turn) => turn.clone(),
+            HandlerInput::Owner(call) => call.turn.clone(),
             HandlerInput::Copy(turn) => turn.rows.clone(),
         }
     }
 
     #[inline]
     pub fn is_same_as(&self, other: &Self) -> bool {
-        std::ptr::eq(self.object(), other.object())
+        std::ptr::eq(self.call(), other.call())
+    }
+
+    /// Moves on to the call that its run has come to.
+    #[inline]
+    pub fn follow(&mut self, run: &Turn) {
+        if let (HandlerInput::Owner(own), Ticket::Owner(_, ticket)) = (&mut self.0, &run.ticket) {
+            own.follow(&ticket.current);
+        }
     }
 
     #[inline]
@@ -217,7 +262,7 @@ impl Handler {
     #[inline]
     fn state(&self) -> (Version, Option<u32>, Timestamp) {
         match &self.0 {
-            HandlerInput::Owner(turn) => (turn.version, turn.schema, turn.time),
+            HandlerInput::Owner(call) => (call.version, call.turn.schema, call.turn.time),
             HandlerInput::Copy(turn) => (turn.version, turn.schema, turn.time),
         }
     }

@@ -19,7 +19,7 @@
 //! - `migration`: moves.
 //! - [`backup`]: exports and imports.
 //!
-//! The files beside this one route between those. A request passes `admission`, `requests` and
+//! The files beside this one route between those. A request passes `admission`, `requests`, `runs` and
 //! `turns`, and another shard's message passes `inbox`.
 
 mod admission;
@@ -47,8 +47,10 @@ mod promises;
 mod requests;
 mod restores;
 mod rows;
+mod runs;
 mod stored_json;
 mod tasks;
+mod ticket;
 mod time_checks;
 mod turns;
 mod txn;
@@ -80,10 +82,10 @@ pub use self::messages::{
 };
 use self::migration::publish_confinement;
 pub use self::node_shared::NodeShared;
-use self::object::RunQueue;
 pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
+use self::object::{MAX_RUN_CALLS, RunQueue};
 pub use self::overdue::{first_due, has_overdue_work};
-pub use self::owner_turn::{OwnerTicket, OwnerTurn};
+pub use self::owner_turn::OwnerCall;
 pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
     VERSION_FLOOR,
@@ -94,11 +96,15 @@ pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, MAX_REFUSED_SENDS, MAX_UNFINISHED_OUTPUTS, RunNews, objects_with_failed_work,
 };
+pub use self::ticket::OwnerTicket;
 pub use self::txn::{EffectRun, OwnerOutputs, UnsyncedReplies};
 use self::txn::{Txn, TxnState};
 
 /// While requests never pause, one turn in this many is offered to background work first.
 const BACKGROUND_FIRST_EVERY: u64 = 8;
+
+/// A long run earns background work several offers, but none is saved up for long.
+const MAX_OFFERS_OWED: u64 = MAX_RUN_CALLS as u64 + BACKGROUND_FIRST_EVERY;
 
 /// Bounds the time that one flush spends on effects that wait.
 const EFFECTS_PER_FLUSH: usize = 128;
@@ -113,7 +119,7 @@ pub struct Owners {
     pub outputs: OwnerOutputs,
     /// For each queue, the shard that had its last turn. The next goes to the one after it.
     last_served: [ShardId; RunQueue::ALL.len()],
-    /// How often a turn has been asked for.
+    /// The offers of a turn, and the later calls of runs, that background work has yet to get its share for.
     offers: u64,
 }
 
@@ -237,7 +243,8 @@ impl Owners {
     pub fn next_turn(&mut self, cx: &mut Context, shards: &mut LedShards) -> Option<OwnerTicket> {
         self.offers += 1;
         let mut queues = RunQueue::ALL;
-        if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
+        if self.offers >= BACKGROUND_FIRST_EVERY {
+            self.offers -= BACKGROUND_FIRST_EVERY;
             queues.reverse();
         }
         queues.into_iter().find_map(|queue| self.next_turn_from(queue, cx, shards))
@@ -258,10 +265,12 @@ impl Owners {
             let mut in_turn = after.chain(&self.leaders);
             let (&shard, _) = in_turn.find(|(_, (_, state))| state.has_turns(queue, cx.now))?;
             *last_served = shard;
+            let is_rival = |(id, it): (_, &LeaderState)| id != shard && it.has_turns(queue, cx.now);
+            let is_alone = !self.states().any(is_rival);
             let Some(mut owner) = self.owner(cx, shards, shard) else { continue };
             // Otherwise turns could fill every entry before them.
             owner.admit_waiting_results();
-            if let Some(turn) = owner.next_turn(queue) {
+            if let Some(turn) = owner.next_turn(queue, is_alone) {
                 return Some(turn);
             }
         }
@@ -275,11 +284,14 @@ impl Owners {
         ticket: OwnerTicket,
         result: Box<TurnResult>,
     ) {
-        let shard = ticket.turn.shard;
+        let (shard, calls) = (ticket.current.turn.shard, ticket.ended_calls() as u64);
+        cx.counters.turns += calls;
+        self.offers = MAX_OFFERS_OWED.min(self.offers + calls.saturating_sub(1));
+        let Some(turn) = ticket.close(result) else { return };
         match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.finish_turn(ticket, result),
+            Some(mut owner) => owner.finish_turn(turn),
             None => {
-                if let Some(delivery) = ticket.into_delivery() {
+                for delivery in turn.into_deliveries() {
                     disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to);
                 }
             }

@@ -1,50 +1,41 @@
-//! A turn on an object's owner: its cause, and all that its handler can read.
+//! A turn on an object's owner: its cause, and all that its handlers can read.
 //!
-//! It is one allocation, which the handler shares with whoever will end the turn. So beginning a turn
-//! copies no part of its request, and passing it about moves a pointer.
+//! The handler shares it with whoever will end the turn. So beginning a turn copies no part of a
+//! request, and passing it about moves a pointer.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_api::runtime::{Call, Caller, Direction, KeyRange, Release, Rows, Stride};
 use roost_storage::SpaceView;
-use roost_types::background::Job;
 use roost_types::codec;
 use roost_types::ids::{ClusterId, Incarnation, ObjectKey, ShardId, Term, Version};
-use roost_types::request::Delivery;
-use roost_types::time::{Instant, Timestamp};
+use roost_types::time::{Now, Timestamp};
 use roost_types::trace::TraceId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::object::InstanceId;
 use super::requests::Serving;
-use super::rows::{FileId, RECEIPTS, RowsExt, TenantRows, lives};
+use super::rows::{FileId, RECEIPTS, RowsExt, RunRows, TenantRows, lives};
 use super::tasks::{DueTask, Task};
 
-/// What is needed to finish a turn.
-pub struct OwnerTicket {
-    pub turn: Arc<OwnerTurn>,
-    /// If it is background work.
-    pub(crate) charged_to: Option<Job>,
-}
-
-/// It is cloned only to end it while its handler still runs.
+/// It is cloned only to end it while a handler still has it.
 #[derive(Clone)]
 pub struct OwnerTurn {
     pub(crate) cause: TurnCause,
     pub time: Timestamp,
-    pub version: Version,
     pub schema: Option<u32>,
     /// What to run it with, unless its class is compiled in.
     pub release: Option<Release>,
     /// Until it ends. A write under a view would copy what it changes.
     pub(crate) view: Option<TenantRows>,
-    pub(crate) has_read_time: TimeRead,
+    pub(crate) notes: HandlerNotes,
     pub(crate) shard: ShardId,
     pub(crate) term: Term,
     pub(crate) instance: InstanceId,
-    pub(crate) began: Instant,
+    pub(crate) began: Now,
     pub(crate) cluster: ClusterId,
     /// No other cluster has it.
     pub(crate) node: Incarnation,
@@ -54,9 +45,9 @@ pub struct OwnerTurn {
 }
 
 #[derive(Clone)]
-#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum TurnCause {
-    Request(Serving),
+    /// At least one. Several are a [run](crate::runs).
+    Requests(Vec<Serving>),
     Task(Box<TaskCall>),
 }
 
@@ -68,48 +59,50 @@ pub struct TaskCall {
     pub due: DueTask,
 }
 
-/// Set by the handler.
-#[derive(Default)]
-pub struct TimeRead(pub AtomicBool);
+/// What changes while a turn's handlers run.
+pub struct HandlerNotes {
+    /// By the one that runs, or ran last.
+    pub has_read_time: AtomicBool,
+    /// Only in a run.
+    pub written: Option<Mutex<RunRows>>,
+}
 
-impl Clone for TimeRead {
+impl HandlerNotes {
+    pub fn for_calls(calls: usize) -> Self {
+        let written = (calls > 1).then(|| Mutex::new(RunRows::for_calls(calls)));
+        Self { has_read_time: AtomicBool::new(false), written }
+    }
+}
+
+impl Clone for HandlerNotes {
+    /// No handler reads the clone.
     fn clone(&self) -> Self {
-        Self(self.0.load(Relaxed).into())
+        Self { has_read_time: self.has_read_time.load(Relaxed).into(), written: None }
     }
 }
 
-impl TurnCause {
-    pub fn passable_read(&self) -> Option<&Serving> {
-        match self {
-            Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
-            _ => None,
-        }
-    }
+/// One call of a turn.
+#[derive(Clone)]
+pub struct OwnerCall {
+    pub turn: Arc<OwnerTurn>,
+    /// Its place in the turn.
+    pub(crate) nth: usize,
+    /// Of the state that it runs on.
+    pub version: Version,
 }
 
-impl OwnerTicket {
-    pub(crate) fn into_delivery(self) -> Option<Delivery> {
-        match Arc::unwrap_or_clone(self.turn).cause {
-            TurnCause::Request(serving) => Some(serving.delivery),
-            TurnCause::Task(..) => None,
-        }
-    }
-}
-
-impl OwnerTurn {
+impl OwnerCall {
     #[inline]
     pub fn object(&self) -> &ObjectKey {
-        match &self.cause {
-            TurnCause::Request(serving) => &serving.delivery.request.object,
-            TurnCause::Task(task) => &task.object,
-        }
+        self.turn.object()
     }
 
     #[inline]
     pub fn call(&self) -> &Call {
-        match &self.cause {
-            TurnCause::Request(serving) => {
-                serving.delivery.request.operation.call().expect("only a call takes a turn")
+        match &self.turn.cause {
+            TurnCause::Requests(calls) => {
+                let operation = &calls[self.nth].delivery.request.operation;
+                operation.call().expect("only a call takes a turn")
             }
             TurnCause::Task(task) => &task.call,
         }
@@ -117,30 +110,51 @@ impl OwnerTurn {
 
     #[inline]
     pub fn caller(&self) -> &Caller {
-        match &self.cause {
-            TurnCause::Request(serving) => serving.caller(),
+        match &self.turn.cause {
+            TurnCause::Requests(calls) => calls[self.nth].caller(),
             TurnCause::Task(task) => &task.caller,
         }
     }
 
     #[inline]
     pub fn trace(&self) -> Option<&TraceId> {
-        match &self.cause {
-            TurnCause::Request(serving) => serving.delivery.request.trace.as_deref(),
+        match &self.turn.cause {
+            TurnCause::Requests(calls) => calls[self.nth].delivery.request.trace.as_deref(),
             TurnCause::Task(task) => task.due.lineage.trace.as_ref(),
         }
     }
 
     pub fn is_for_task(&self) -> bool {
-        matches!(self.cause, TurnCause::Task(_))
+        matches!(self.turn.cause, TurnCause::Task(_))
     }
 
-    /// Whether a client or a callback is to hear of the turn's failure.
+    /// Whether a client or a callback is to hear of its failure.
     #[inline]
     pub fn is_awaited(&self) -> bool {
-        match &self.cause {
-            TurnCause::Request(_) => true,
+        match &self.turn.cause {
+            TurnCause::Requests(_) => true,
             TurnCause::Task(task) => has_callback(&task.due.task),
+        }
+    }
+
+    /// Moves on to a later call of the same turn.
+    #[inline]
+    pub fn follow(&mut self, later: &Self) {
+        assert!(Arc::ptr_eq(&self.turn, &later.turn));
+        (self.nth, self.version) = (later.nth, later.version);
+    }
+}
+
+pub fn has_callback(task: &Task) -> bool {
+    matches!(task, Task::Message { message, .. } if message.reply.is_some())
+}
+
+impl OwnerTurn {
+    #[inline]
+    fn object(&self) -> &ObjectKey {
+        match &self.cause {
+            TurnCause::Requests(calls) => &calls[0].delivery.request.object,
+            TurnCause::Task(task) => &task.object,
         }
     }
 
@@ -153,26 +167,29 @@ impl OwnerTurn {
     }
 }
 
-pub fn has_callback(task: &Task) -> bool {
-    matches!(task, Task::Message { message, .. } if message.reply.is_some())
-}
-
 /// Few turns ask where their rows come from, so that is found only then.
 impl Rows for OwnerTurn {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.tenant_rows().get(key)
+        let written = self.notes.written.as_ref().and_then(|written| written.lock().get(key));
+        written.unwrap_or_else(|| self.tenant_rows().get(key))
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        self.tenant_rows().scan(range, direction, limit)
+        match &self.notes.written {
+            Some(written) => written.lock().scan(self.tenant_rows(), range, direction, limit),
+            None => self.tenant_rows().scan(range, direction, limit),
+        }
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
-        self.tenant_rows().stride(range, limit)
+        match self.notes.written {
+            Some(_) => Stride::of(self.scan(range, Direction::Ascending, limit), limit),
+            None => self.tenant_rows().stride(range, limit),
+        }
     }
 
     fn note_time_read(&self) {
-        self.has_read_time.0.store(true, Relaxed);
+        self.notes.has_read_time.store(true, Relaxed);
     }
 
     fn tenant(&self) -> &str {

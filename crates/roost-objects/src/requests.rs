@@ -1,27 +1,25 @@
 //! Serves a request that has passed the input gate: answers a repeat from its record, and otherwise
 //! runs it, records its answer and hands the reply to the output gate.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use roost_api::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, Version};
 use roost_types::request::{
-    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
+    Answer, AttemptId, Delivery, Flow, Operation, Problem, ProcessId, Request, Timing, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::broadcast::is_renewer;
 
 use super::backup::is_bare_claim;
-use super::dedup::{KeyRow, file_key, recall_key};
+use super::dedup::{KeyRow, file_key, prefetch_key, recall_key};
 use super::directory::{predates_restore, relist_resident};
 use super::gates::{Excess, HeldOutput, HeldReply, PromisedTry};
 use super::leader::Owner;
 use super::migration::{BirthHints, site_on_time};
 use super::object::{Applied, Life, Object};
-use super::owner_turn::{OwnerTurn, TurnCause};
+use super::owner_turn::{OwnerCall, TurnCause};
 use super::rows::{AnswerPromise, PromiseId};
 use super::tasks::MailRoom;
 use super::turns::ChainStart;
@@ -52,6 +50,8 @@ pub struct Serving {
     pub has_read_time: bool,
     /// Its answer may show the object's time. So that is stored, and no later turn sees an earlier one.
     shows_time: bool,
+    /// An earlier call has been kept from the same turn.
+    pub is_later_in_run: bool,
 }
 
 impl Serving {
@@ -60,11 +60,54 @@ impl Serving {
     pub fn caller(&self) -> &Caller {
         self.unscoped_caller.as_deref().unwrap_or(&self.delivery.request.caller)
     }
+
+    /// Those under which its key is looked for, if it has one.
+    pub fn key_names(&self) -> Option<impl Iterator<Item = &[u8]>> {
+        self.key.as_ref().map(KeyRow::names)
+    }
+
+    /// If it is a read, it is answered at this version. Its object must have no rows to migrate.
+    #[inline]
+    pub fn let_others_pass(&mut self, version: Version) {
+        self.reads_version = (!self.delivery.request.operation.writes()).then_some(version);
+    }
+
+    /// Its flow, if other turns may pass it.
+    pub fn passing_flow(&self) -> Option<Flow> {
+        self.reads_version.map(|_| self.delivery.request.flow())
+    }
 }
 
 impl Owner<'_> {
-    /// Takes the object's next request. Returns a turn if that needs a handler.
-    pub fn start_request(&mut self, object: &mut Object) -> Option<Arc<OwnerTurn>> {
+    /// Takes the object's next request, and if it `may_run_on` the calls after it. Returns a turn for
+    /// those that need a handler.
+    pub fn start_request(&mut self, object: &mut Object, may_run_on: bool) -> Option<OwnerCall> {
+        let mut calls = self.take_run(object, may_run_on);
+        calls.first()?;
+        self.lift_if_empty(object);
+        let rows = self.txn.space(&object.space);
+        for key in calls[1..].iter().filter_map(|it| it.key.as_ref()) {
+            prefetch_key(&rows, object, key);
+        }
+        calls.retain_mut(|serving| self.is_to_be_served(object, &rows, serving));
+        if let Some(order) = calls.pop_if(|it| it.delivery.request.operation.call().is_none()) {
+            // A write under a view would copy what it changes.
+            drop(rows);
+            self.serve_order(object, order);
+            return None;
+        }
+        match &mut calls[..] {
+            [] => return None,
+            // Even a read writes if it has rows to migrate.
+            [lone] if object.has_current_schema() => lone.let_others_pass(object.header.version),
+            _ => {}
+        }
+        Some(self.start_turn(object, TurnCause::Requests(calls), rows))
+    }
+
+    /// `None` if no request is ready, or if the next must wait behind an earlier one.
+    #[inline]
+    pub fn take_request(&mut self, object: &mut Object) -> Option<Serving> {
         let (arrived, was_deferred, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         if !was_deferred {
@@ -75,7 +118,7 @@ impl Owner<'_> {
             }
         }
         let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
-        let mut serving = Serving {
+        Some(Serving {
             unscoped_caller: delivery.request.unscoped_caller().map(Box::new),
             has_read_time: false,
             delivery,
@@ -88,55 +131,53 @@ impl Owner<'_> {
             has_changed: false,
             is_listening: false,
             shows_time: false,
-        };
-        self.lift_if_empty(object);
-        let rows = self.txn.space(&object.space);
-        if let Some(verdict) = self.verdict_on_repeat(object, &rows, &mut serving) {
-            self.reply(object, &serving, verdict, None);
-            return None;
+            is_later_in_run: false,
+        })
+    }
+
+    /// Otherwise it has been answered from its record, or declined.
+    fn is_to_be_served(
+        &mut self,
+        object: &Object,
+        rows: &SpaceView,
+        serving: &mut Serving,
+    ) -> bool {
+        if let Some(verdict) = self.verdict_on_repeat(object, rows, serving) {
+            self.reply(object, serving, verdict, None);
+            return false;
         }
-        let request = &serving.delivery.request;
+        let Some(problem) = self.obstacle_to(object, &serving.delivery.request) else {
+            return true;
+        };
+        self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
+        false
+    }
+
+    fn obstacle_to(&self, object: &Object, request: &Request) -> Option<Problem> {
         // Its gateway has yet to hear of the import, or it would have said what to do.
         if matches!(request.caller, Caller::Server(_) | Caller::User(_))
             && (request.operation.call().is_some()
                 || matches!(request.operation, Operation::Delete))
             && self.txn.cx.map.refuses_clients(object.key.tenant())
         {
-            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
-            return None;
+            return Some(Problem::Unavailable);
         }
-        let Some(call) = request.operation.call() else {
-            // A write under a view would copy what it changes.
-            drop(rows);
-            self.serve_order(object, serving);
-            return None;
-        };
+        let call = request.operation.call()?;
         if !object.can_run() {
-            let problem =
-                if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
-            self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
-            return None;
+            return Some(if object.header.importing {
+                Problem::Unavailable
+            } else {
+                Problem::OldBuild
+            });
         }
         if let Some(closing) = &object.closing
             && !Bug::OpenWhileClosing.is_planted()
         {
-            self.decline(
-                serving.delivery.reply_to,
-                Verdict::Declined(closing.problem(self.txn.cx)),
-            );
-            return None;
+            return Some(closing.problem(self.txn.cx));
         }
         // The gateway's build took it for a read, so it has no record under its key, and may be repeated.
-        if !request.operation.writes() && object.has_write(&self.txn, &call.method) {
-            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
-            return None;
-        }
-        // Even a read writes if it has rows to migrate.
-        let is_current =
-            object.header.schema.is_some() && object.header.schema == object.code.schema();
-        serving.reads_version =
-            (is_current && !request.operation.writes()).then_some(object.header.version);
-        Some(self.start_turn(object, TurnCause::Request(serving), rows))
+        let is_misjudged = !request.operation.writes() && object.has_write(&self.txn, &call.method);
+        is_misjudged.then_some(Problem::OldBuild)
     }
 
     /// Serves a request that calls no method.
@@ -402,7 +443,9 @@ impl Owner<'_> {
             (filled || is_idle, origin, &request.operation)
         {
             self.migrations().follow_demand(object, origin, delivery);
-            self.migrations().return_to_lane(object);
+            if !serving.is_later_in_run {
+                self.migrations().return_to_lane(object);
+            }
             let took = self.txn.cx.now.instant - serving.began;
             self.migrations().spread_if_hot(object, took);
         }

@@ -9,16 +9,16 @@ use roost_storage::SpaceView;
 use roost_types::TurnResult;
 use roost_types::background::{OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
-use roost_types::request::{Operation, Problem, Verdict};
+use roost_types::request::Operation;
 use roost_types::time::Timestamp;
 use roost_types::trace::TraceId;
 
-use super::gates::Excess;
 use super::leader::{Owner, may_start_work};
 use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
-use super::owner_turn::{OwnerTicket, OwnerTurn, TaskCall, TimeRead, TurnCause, has_callback};
+use super::owner_turn::{HandlerNotes, OwnerCall, OwnerTurn, TaskCall, TurnCause, has_callback};
 use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows};
 use super::tasks::{DueTask, Task};
+use super::ticket::{OwnerTicket, ReturnedTurn};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
 const STEPS_PER_CALL: usize = 64;
@@ -48,7 +48,8 @@ fn step_to(effect: &Effect, cause: Lineage) -> LineageStep<'_> {
 }
 
 impl Owner<'_> {
-    pub fn next_turn(&mut self, queue: RunQueue) -> Option<OwnerTicket> {
+    /// The shard `is_alone` unless another of its runner has work in this queue.
+    pub fn next_turn(&mut self, queue: RunQueue, is_alone: bool) -> Option<OwnerTicket> {
         let (job, now) = (queue.job(), self.txn.cx.now.instant);
         for _ in 0..STEPS_PER_CALL {
             if job.is_some_and(|job| !self.txn.cx.scheduler.allows(job, now)) {
@@ -59,21 +60,24 @@ impl Owner<'_> {
                 break;
             }
             let object = self.take_ready(queue)?;
+            // Objects that wait together get a call each in turn.
+            let may_run_on =
+                is_alone && job.is_none() && self.state.objects().queues.is_empty(queue);
             let turn = self.with(object, |owner, object| {
                 if let Some(job) = job {
                     owner.txn.cx.scheduler.charge(job, now, cost_of_step(object));
                 }
-                if object.running { None } else { owner.step(object) }
+                if object.running { None } else { owner.step(object, may_run_on) }
             });
             if let Some(turn) = turn {
-                return Some(OwnerTicket { turn, charged_to: job });
+                return Some(OwnerTicket::new(turn, job));
             }
         }
         None
     }
 
     /// Does the object's next piece of work, unless that takes a handler.
-    fn step(&mut self, object: &mut Object) -> Option<Arc<OwnerTurn>> {
+    fn step(&mut self, object: &mut Object, may_run_on: bool) -> Option<OwnerCall> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
         if object.header.is_being_replaced() {
@@ -97,7 +101,7 @@ impl Owner<'_> {
         }
         if !is_order && object.has_due_task(wall) {
             if self.tasks().lets_call_pass(object) {
-                return self.start_request(object);
+                return self.start_request(object, false);
             }
             let (call, caller, due) = self.tasks().start_task(object)?;
             let task = Box::new(TaskCall { object: object.key.clone(), call, caller, due });
@@ -111,8 +115,9 @@ impl Owner<'_> {
             if object.life != Life::Here || object.legacy_keys_read.is_none() {
                 return None;
             }
+            return self.start_request(object, false);
         }
-        self.start_request(object)
+        self.start_request(object, may_run_on)
     }
 
     #[inline]
@@ -121,112 +126,80 @@ impl Owner<'_> {
         object: &mut Object,
         cause: TurnCause,
         rows: SpaceView,
-    ) -> Arc<OwnerTurn> {
-        match cause.passable_read() {
-            Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
-            None => object.running = true,
-        }
+    ) -> OwnerCall {
+        let (passing_flow, calls) = match &cause {
+            TurnCause::Requests(calls) => (calls[0].passing_flow(), calls.len()),
+            TurnCause::Task(_) => (None, 1),
+        };
+        object.on_call_begun(passing_flow);
         let now = self.txn.cx.now;
         object.rate.count(now.instant);
         let retired_receipt = match object.life {
             Life::Unborn => receipts(&self.txn, object).pop(),
             Life::Here | Life::Left(_) => None,
         };
-        Arc::new(OwnerTurn {
+        let turn = Arc::new(OwnerTurn {
             time: object.time(now.wall),
-            version: object.header.version,
             schema: object.header.schema,
             release: object.code.release_for_turn(),
-            has_read_time: TimeRead::default(),
+            notes: HandlerNotes::for_calls(calls),
             shard: self.txn.shard,
             term: self.state.term,
             instance: object.instance,
-            began: now.instant,
+            began: now,
             cluster: self.txn.cx.cluster,
             node: self.txn.cx.incarnation,
             recoveries: self.state.recoveries,
             retired_receipt,
             view: Some(TenantRows(rows)),
             cause,
-        })
-    }
-
-    pub fn finish_turn(&mut self, mut ticket: OwnerTicket, mut result: Box<TurnResult>) {
-        let turn = Arc::make_mut(&mut ticket.turn);
-        turn.view = None;
-        if let Some(job) = ticket.charged_to {
-            let now = self.txn.cx.now.instant;
-            let took = Some(now - turn.began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
-            self.txn.cx.scheduler.charge(job, now, took.unwrap_or(SLICE));
-        }
-        let is_same_term = turn.term == self.state.term;
-        // There is none if the object left while the turn ran.
-        let object = is_same_term.then(|| self.take_instance(turn.instance)).flatten();
-        let has_ended = object.is_some_and(|object| {
-            self.with(object, |owner, object| owner.commit_turn(object, turn, &mut result))
         });
-        // A turn that is dropped has touched nothing, so it can run again.
-        if !has_ended && let Some(delivery) = ticket.into_delivery() {
-            self.admit(delivery);
-        }
+        OwnerCall { turn, nth: 0, version: object.header.version }
     }
 
-    /// Returns false if the open entry has no room for the turn's changes.
-    fn commit_turn(
+    pub fn finish_turn(&mut self, mut returned: ReturnedTurn) {
+        let OwnerTurn { term, instance, began, time, .. } = *returned.turn;
+        let took = self.txn.cx.now.instant - began.instant;
+        if let Some(job) = returned.charged_to {
+            let charged = if took < SLOWEST_ON_THIS_THREAD { took } else { SLICE };
+            self.txn.cx.scheduler.charge(job, self.txn.cx.now.instant, charged);
+        }
+        let object = (term == self.state.term).then(|| self.take_instance(instance));
+        let Some(object) = object.flatten() else {
+            // The object left while the turn ran. That has touched nothing, so it can run again.
+            return returned.into_deliveries().for_each(|delivery| self.admit(delivery));
+        };
+        let runs_on = returned.runs_on.take();
+        let (turn, mut ends) = returned.parts();
+        self.with(object, |owner, object| match &mut turn.cause {
+            TurnCause::Requests(calls) => {
+                let runs_on = runs_on.as_ref().map(|(version, verdict)| (*version, &**verdict));
+                owner.commit_run(object, calls, ends, (began, time), runs_on);
+            }
+            TurnCause::Task(task) => {
+                let result = *ends.next().expect("a task's one call ends with its turn").result;
+                owner.commit_task(object, &task.due, (time, took), result);
+            }
+        });
+    }
+
+    fn commit_task(
         &mut self,
         object: &mut Object,
-        turn: &mut OwnerTurn,
-        result: &mut TurnResult,
-    ) -> bool {
-        object.running &= turn.cause.passable_read().is_some();
-        let took = self.txn.cx.now.instant - turn.began;
-        match &mut turn.cause {
-            TurnCause::Request(serving) => {
-                object.waiting.on_turn_ended(&serving.delivery, took);
-                object.call_share.on_call_ended(took);
-                serving.has_read_time =
-                    *turn.has_read_time.0.get_mut() && serving.delivery.request.operation.writes();
-            }
-            TurnCause::Task(task) if task.due.task.is_message_or_callback() => {
-                object.call_share.on_message_ended(took, object.waiting.len() > 0);
-            }
-            TurnCause::Task(_) => {}
+        due: &DueTask,
+        (time, took): (Timestamp, Duration),
+        result: TurnResult,
+    ) {
+        object.running = false;
+        if due.task.is_message_or_callback() {
+            object.call_share.on_message_ended(took, object.waiting.len() > 0);
         }
-        if self.txn.is_entry_full() {
-            return false;
+        // Otherwise it has not failed, so it keeps its place.
+        if let (Ok(result), false) = (result, self.txn.is_entry_full()) {
+            let has_panicked = matches!(result, Err(Failure::Panicked(_)));
+            self.txn.cx.counters.handler_panics += u64::from(has_panicked);
+            self.finish_task(object, due.clone(), time, result);
         }
-        if let Ok(Err(Failure::Panicked(_))) = result {
-            self.txn.cx.counters.handler_panics += 1;
-        }
-        match (&mut turn.cause, result) {
-            // The gateway's build has the method and lets the caller use it, so a retry may succeed.
-            // The answer must not be kept under a key.
-            (
-                TurnCause::Request(serving),
-                Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
-            ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
-            (TurnCause::Request(serving), Ok(Ok(done)))
-                if self.needs_time_check(object, serving, turn.time, &done.changes) =>
-            {
-                self.defer(object, serving.delivery.clone(), serving.arrived)
-            }
-            (TurnCause::Request(serving), Ok(result)) => {
-                self.finish_request(object, serving, turn.time, result)
-            }
-            (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
-                self.shed(serving.delivery.reply_to, Excess::OfAll)
-            }
-            (TurnCause::Request(serving), &mut Err(problem)) => {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(problem))
-            }
-            (TurnCause::Task(task), Ok(result)) => {
-                let result = std::mem::replace(result, Err(Failure::NoSuchMethod));
-                self.finish_task(object, task.due.clone(), turn.time, result)
-            }
-            // It has not failed, so it keeps its place.
-            (TurnCause::Task(_), Err(_)) => {}
-        }
-        true
     }
 
     fn finish_task(

@@ -15,7 +15,7 @@ use roost_core::runner::Report;
 use roost_core::snapshot::{KeeperJob, KeeperReport, LentRead, LocalReader};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
-use roost_core::turn::{FinishedTurn, Turn};
+use roost_core::turn::{FinishedTurn, Handler, Turn};
 use roost_core::watch::{WatchInput, Watches};
 use roost_core::{HoldUp, Node, Start, codec};
 use roost_sdk::runtime::Classes;
@@ -467,33 +467,50 @@ impl Sim {
         let most =
             self.cpu_costs.map_or(TURNS_PER_STEP, |it| it.turns_after(intake).min(TURNS_PER_STEP));
         let limit = if self.dice.chance(self.hazards.held_batch) { 1 } else { most };
-        let mut turns = 0;
-        while turns < limit
+        let mut left = limit;
+        while left > 0
             && let Some(turn) = self.process(id).and_then(|it| it.node.next_turn(now))
         {
-            turns += 1;
-            if let Some(turn) = self.run_turn(id, turn) {
+            if let Some(turn) = self.run_turn(id, turn, &mut left) {
                 self.process(id).expect("it is running").node.finish_turn(now, turn);
             }
         }
-        turns > 0
+        left < limit
     }
 
-    /// A turn that is slow is given to the node later, and not returned.
-    pub(crate) fn run_turn(&mut self, id: NodeId, turn: Turn) -> Option<FinishedTurn> {
-        let process = self.machines[id.0 as usize].process.as_ref().expect("it is running");
-        let mut takes = self.slow_methods.get(&turn.call().method).copied();
-        let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
-            true => turn.split().0.block("it is blocked".into()),
-            false => turn.run(&Build { classes: &*process.classes, flaw: process.flaw }),
-        };
-        if self.dice.chance(self.hazards.slow_turn) {
-            self.tally.note("fault: slow turn");
-            takes = Some(self.dice.span(us(100)..ms(2500)));
+    /// Runs as many of its calls as are `left`. One that is slow is given to the node later, and not returned.
+    pub(crate) fn run_turn(
+        &mut self,
+        id: NodeId,
+        mut turn: Turn,
+        left: &mut usize,
+    ) -> Option<FinishedTurn> {
+        loop {
+            *left -= 1;
+            let mut takes = self.slow_methods.get(&turn.call().method).copied();
+            if self.dice.chance(self.hazards.slow_turn) {
+                self.tally.note("fault: slow turn");
+                takes = Some(self.dice.span(us(100)..ms(2500)));
+            }
+            let others = takes.and_then(|_| turn.cut_run());
+            let process = self.machines[id.0 as usize].process.as_ref().expect("it is running");
+            let build = &Build { classes: &*process.classes, flaw: process.flaw };
+            let finished = if self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
+                turn.split().0.block("it is blocked".into())
+            } else if turn.is_run() {
+                let result = Handler::run(&turn, build).into();
+                if turn.end_call(result, Duration::ZERO) && *left > 0 {
+                    self.tally.note("call in a run");
+                    continue;
+                }
+                turn.stop_run()
+            } else {
+                turn.run(build)
+            };
+            let Some(span) = takes else { return Some(finished) };
+            self.deliver_after(span, id, Arrival::SlowTurn(Box::new(finished)));
+            return others;
         }
-        let Some(span) = takes else { return Some(turn) };
-        self.deliver_after(span, id, Arrival::SlowTurn(Box::new(turn)));
-        None
     }
 
     fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {

@@ -188,10 +188,10 @@ impl Sim {
                 Call::NextTurn { left: if is_cut_short { 1 } else { most.min(TURNS_PER_STEP) } }
             }
             Call::NextTurn { left: 0 } => Call::Flush,
-            Call::NextTurn { left } => match runner.lock().next_turn(now) {
+            Call::NextTurn { mut left } => match runner.lock().next_turn(now) {
                 Some(turn) => {
                     thread.idle_rounds = 0;
-                    let (turn, left) = (self.run_turn(id, turn).map(Box::new), left - 1);
+                    let turn = self.run_turn(id, turn, &mut left).map(Box::new);
                     turn.map_or(Call::NextTurn { left }, |turn| Call::FinishTurn { turn, left })
                 }
                 None => Call::Flush,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_api::runtime::RowValue;
+use roost_types::bugs::Bug;
 use roost_types::collections::Map;
 use roost_types::ids::LogIndex;
 use roost_types::rows::WriteSetBuilder;
@@ -97,6 +98,9 @@ impl Staging {
 
     /// For when committed rows are to change. The views would make that copy them, and keep the old ones.
     pub fn drop_views(&mut self) {
+        if Bug::StaleViewBeneath.is_planted() {
+            return;
+        }
         for space in self.viewed.drain(..) {
             self.spaces.get_mut(&space).into_iter().for_each(|staged| staged.beneath = None);
         }

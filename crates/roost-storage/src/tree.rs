@@ -221,8 +221,12 @@ impl Tree {
         if let Some(unsorted) = &self.unsorted {
             let newer = unsorted.last_entry(mark_of(last)).into_iter();
             let newer = newer.map(|(key, value)| Edit::Set(key, value));
-            let older = edits.split_off(cleared).into_iter();
-            edits.extend(overlay_by(newer, older, Direction::Ascending, |edit| edit.key()));
+            match edits.split_off(cleared).into_iter() {
+                older if older.len() == 0 => edits.extend(newer),
+                older => {
+                    edits.extend(overlay_by(newer, older, Direction::Ascending, |it| it.key()))
+                }
+            }
         }
     }
 

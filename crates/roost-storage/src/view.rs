@@ -1,13 +1,13 @@
 //! Views of rows that stay as they were when they were taken.
 
 use std::cell::LazyCell;
-use std::ops::Bound;
+use std::ops::{Bound, Deref};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use roost_api::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::ids::ShardId;
-use roost_types::rows::Span;
+use roost_types::rows::{ShortKey, Span};
 
 use super::Space;
 use super::cow_map::SoughtKey;
@@ -77,16 +77,26 @@ impl SpaceView {
 }
 
 impl CommittedSpace {
-    fn get(&self, key: &SoughtKey<'_>) -> Option<Bytes> {
-        let layers = || self.layers.iter().flatten();
-        let stored_key = LazyCell::new(|| store::row_key(self.shard, &self.space.0, key.key));
-        // The filters of a large space come from memory together.
-        let large = || layers().filter_map(Layer::tree).filter(|it| it.is_large());
+    /// Asks for the filters of a large space. `stored_key` is the key as the store has it.
+    #[inline]
+    fn prefetch(&self, key: &SoughtKey<'_>, stored_key: &impl Deref<Target = ShortKey>) {
+        let large =
+            || self.layers.iter().flatten().filter_map(Layer::tree).filter(|it| it.is_large());
         large().for_each(|tree| tree.prefetch_filter(key));
         if let (Some(store), Some(_)) = (&self.store, large().next()) {
-            store.prefetch(&stored_key);
+            store.prefetch(stored_key);
         }
-        let recent = layers().find_map(|layer| layer.get(key));
+    }
+
+    #[inline]
+    fn stored_key(&self, key: &[u8]) -> impl Deref<Target = ShortKey> {
+        LazyCell::new(|| store::row_key(self.shard, &self.space.0, key))
+    }
+
+    fn get(&self, key: &SoughtKey<'_>) -> Option<Bytes> {
+        let stored_key = self.stored_key(key.key);
+        self.prefetch(key, &stored_key);
+        let recent = self.layers.iter().flatten().find_map(|layer| layer.get(key));
         recent.unwrap_or_else(|| self.store.as_ref()?.get(&stored_key))
     }
 
@@ -123,6 +133,10 @@ impl Rows for SpaceView {
         let value = committed.get(key);
         repeats.into_iter().for_each(|repeats| repeats.note(key, value.as_ref()));
         value
+    }
+
+    fn prefetch(&self, key: &[u8]) {
+        self.committed().prefetch(&SoughtKey::new(key), &self.committed().stored_key(key));
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {

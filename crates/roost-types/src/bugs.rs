@@ -40,6 +40,16 @@ pub enum Bug {
     ForgottenKeys,
     /// A hot object goes on reading a row as it was before a write.
     StaleRepeatedRead,
+    /// A hot object goes on reading its committed rows as they were before an entry.
+    StaleViewBeneath,
+    /// A run's later calls are kept whatever became of the earlier ones.
+    UncheckedLaterCall,
+    /// Two tries of one write join the same run.
+    RepeatWithinRun,
+    /// A scan lacks what the earlier calls of its run have written.
+    ScanMissesRun,
+    /// A run's rows are saved without its header.
+    UnsavedHeader,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
     /// Client threads are given a copy's new proof apart from its rows, and keep the old ones.

@@ -171,6 +171,5 @@ fn tell_owners(cx: &mut Context, shards: &mut LedShards, owners: &mut Owners) {
 
 fn finish_turn(cx: &mut Context, shards: &mut LedShards, owners: &mut Owners, turn: FinishedTurn) {
     let Ticket::Owner(_, ticket) = turn.ticket else { unreachable!("it is no runner's turn") };
-    cx.counters.turns += 1;
     owners.finish_turn(cx, shards, ticket, turn.result);
 }

@@ -41,6 +41,8 @@ const SLOW: Duration = Duration::from_millis(10);
 const SURELY_SLOW: Duration = Duration::from_millis(200);
 /// A tick that took longer shows that the process stood still, which is no handler's fault.
 const LONGEST_TICK: Duration = Duration::from_millis(100);
+/// A run begins no call after this long, so that slow calls keep other work waiting no more than alone.
+const RUN_TIME: Duration = Duration::from_micros(150);
 const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -65,6 +67,14 @@ pub enum Ran {
     Aside,
     /// As `Aside`, and another thread has taken this one's place.
     Replaced,
+}
+
+/// What follows a call that has ended in its seat.
+enum CallEnd {
+    /// It ends its turn.
+    Last(HandlerEnd),
+    RunStops,
+    RunGoesOn,
 }
 
 #[derive(Default)]
@@ -169,26 +179,70 @@ impl Turns {
     }
 
     /// Also returns the time afterwards.
-    fn run_timed(&self, node: &Exec, seat: Seat, turn: Turn, now: Instant) -> (Ran, Now) {
-        let (method, handler) = match self.take_seat(node, seat, turn, now) {
-            Ok(seated) => seated,
-            Err(ran) => return (ran, clock::now()),
-        };
-        let stopwatch = Stopwatch::start(now);
-        let result = run_handler(node, &handler);
-        let now = clock::now();
-        let slow_for = stopwatch.at_least(SLOW, now.instant);
-        let own = seat.0.lock().running.take_if(|(_, turn)| turn.is_same_as(&handler));
-        let Some((_, turn)) = own else {
-            if self.end_aside(node, method, handler, result, slow_for) {
-                self.work_aside(node, method);
+    fn run_timed(&self, node: &Exec, seat: Seat, mut turn: Turn, now: Instant) -> (Ran, Now) {
+        // Making a run takes a while, which is not its first call's doing.
+        let mut started = if turn.is_run() { clock::instant() } else { now };
+        let run_ends = started + RUN_TIME;
+        loop {
+            let (method, mut handler) = match self.take_seat(node, seat, turn, started) {
+                Ok(seated) => seated,
+                Err(ran) => return (ran, clock::now()),
+            };
+            let (end, now, slow_for);
+            (turn, end, now, slow_for) = loop {
+                let stopwatch = Stopwatch::start(started);
+                let result = run_handler(node, &handler);
+                let now = clock::now();
+                let slow_for = stopwatch.at_least(SLOW, now.instant);
+                let took = now.instant - std::mem::replace(&mut started, now.instant);
+                let mut seated = seat.0.lock();
+                let own = seated.running.as_mut().filter(|(_, it)| it.is_same_as(&handler));
+                let Some((_, turn)) = own else {
+                    drop(seated);
+                    if self.end_aside(node, method, handler, result, slow_for) {
+                        self.work_aside(node, method);
+                    }
+                    return (Ran::Replaced, now);
+                };
+                let end = match result {
+                    HandlerEnd::Ran(result) if turn.is_run() => {
+                        let goes_on = turn.end_call(result, took) && now.instant < run_ends;
+                        if goes_on { CallEnd::RunGoesOn } else { CallEnd::RunStops }
+                    }
+                    result => CallEnd::Last(result),
+                };
+                if matches!(end, CallEnd::RunGoesOn) && self.keeps_seat(node, method, turn) {
+                    handler.follow(turn);
+                    seated.has_begun = true;
+                    continue;
+                }
+                break (seated.running.take().expect("it was just seen").1, end, now, slow_for);
+            };
+            if let Some(took) = slow_for {
+                self.state.lock().slow.entry(method).or_default().note(method, &handler, took);
             }
-            return (Ran::Replaced, now);
-        };
-        if let Some(took) = slow_for {
-            self.state.lock().slow.entry(method).or_default().note(method, &handler, took);
+            match end {
+                CallEnd::Last(result) => return (Ran::Here(result.end(turn.split().0)), now),
+                CallEnd::RunStops => return (Ran::Here(turn.stop_run()), now),
+                CallEnd::RunGoesOn => {}
+            }
         }
-        (Ran::Here(result.end(turn.split().0)), now)
+    }
+
+    /// Whether a run's next call would surely [take the seat](Self::take_seat) as one of `method` has.
+    /// Blocks are looked for again as each handler begins.
+    #[inline]
+    fn keeps_seat(&self, node: &Exec, method: Method, turn: &Turn) -> bool {
+        turn.call().method == method.name
+            && !self.is_suspect(method)
+            && tenant_over_quota(node, turn).is_none()
+    }
+
+    /// It is asked under a seat's lock, so that whoever counts a suspect's threads misses none.
+    #[inline]
+    fn is_suspect(&self, method: Method) -> bool {
+        let suspects = self.suspects.load(Relaxed);
+        suspects != 0 && suspects & method.bit() != 0
     }
 
     /// Shows the turn to the watchdog, unless it is not to run on this thread now.
@@ -205,17 +259,12 @@ impl Turns {
         if let Some(why) = reason_to_block(node, &MethodCall::of(&turn)) {
             return Err(Ran::Here(turn.split().0.block(why)));
         }
-        if turn.release().is_some()
-            && let Some(tenant) = node.releases.over_quota(turn.object().tenant())
-        {
+        if let Some(tenant) = tenant_over_quota(node, &turn) {
             return Err(put_off(node, tenant, turn).map_or(Ran::Aside, Ran::Here));
         }
         let handler = Handler::clone(&turn);
-        // Read under the seat's lock, so that whoever counts a suspect's threads misses none.
         let mut seated = seat.0.lock();
-        let suspects = self.suspects.load(Relaxed);
-        let is_suspect = suspects != 0 && suspects & method.bit() != 0;
-        if !is_suspect && !seated.is_unwatched && node.build.is_admitted() {
+        if !self.is_suspect(method) && !seated.is_unwatched && node.build.is_admitted() {
             (seated.running, seated.has_begun) = (Some((method, turn)), true);
             return Ok((method, handler));
         }
@@ -224,6 +273,9 @@ impl Turns {
         let mut state = self.state.lock();
         let build = &node.build;
         if !build.is_admitted() && build.description.manifest.classes.contains_key(method.class) {
+            if turn.is_run() {
+                return Err(Ran::Here(turn.stop_run()));
+            }
             if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
                 return Err(Ran::Here(turn.skip(Problem::Unavailable)));
             }
@@ -235,6 +287,10 @@ impl Turns {
         match aside.get_mut(&method) {
             Some(aside) if aside.still_hangs(&turn) => {
                 return Err(Ran::Here(turn.split().0.abandon()));
+            }
+            // The call comes again by itself.
+            Some(aside) if aside.is_in_force() && turn.is_run() => {
+                return Err(Ran::Here(turn.stop_run()));
             }
             Some(aside) if aside.is_in_force() => {
                 aside.push(turn, now);
@@ -322,7 +378,7 @@ impl Turns {
             if state.stopped {
                 break;
             }
-            let has_any_begun = state.replace_stuck_threads(&self.suspects)?;
+            let has_any_begun = state.replace_stuck_threads(node, &self.suspects)?;
             self.review_suspects(&state);
             if !has_any_begun && state.aside.values().all(Aside::is_idle) {
                 state.watchdog_asleep = true;
@@ -354,14 +410,15 @@ impl Turns {
 impl State {
     /// A thread that is still in the turn that it was in a tick ago joins that method's threads. A seat
     /// that has been idle since then must wake the watchdog for its next. Returns whether any turn has begun.
-    fn replace_stuck_threads(&mut self, suspects: &AtomicU64) -> io::Result<bool> {
+    fn replace_stuck_threads(&mut self, node: &Exec, suspects: &AtomicU64) -> io::Result<bool> {
         let mut has_any_begun = false;
         for watched in &self.watched {
             let mut seated = watched.seat.0.lock();
             let has_begun = seated.has_begun;
             seated.is_unwatched = !has_begun;
             has_any_begun |= has_begun;
-            if let Some((method, turn)) = seated.running.take_if(|_| !has_begun) {
+            if let Some((method, mut turn)) = seated.running.take_if(|_| !has_begun) {
+                turn.cut_run().into_iter().for_each(|others| hand_back(node, others));
                 suspects.fetch_or(method.bit(), Relaxed);
                 self.aside.entry(method).or_default().adopt(turn);
                 watched.start()?;
@@ -420,6 +477,11 @@ fn hand_back(node: &Exec, turn: FinishedTurn) {
         None if turn.is_for_watch() => node.watch_mailbox.push(WatchInput::Finished(turn.into())),
         None => node.inbox.push(Event::Turn(turn)),
     }
+}
+
+#[inline]
+fn tenant_over_quota(node: &Exec, turn: &Turn) -> Option<Arc<Tenant>> {
+    turn.release().and_then(|_| node.releases.over_quota(turn.object().tenant()))
 }
 
 /// A request of a tenant that is over its CPU quota is refused. Other turns wait for a thread that keeps

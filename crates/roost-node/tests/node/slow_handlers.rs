@@ -42,6 +42,7 @@ impl Effect for Print {
 #[derive(State)]
 pub struct Offer {
     is_closed: Cell<bool>,
+    bids: Cell<u64>,
 }
 
 #[class]
@@ -54,6 +55,17 @@ impl Offer {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.get()
+    }
+
+    /// Returns its number, after `millis`.
+    pub fn bid(&mut self, millis: u64) -> u64 {
+        sleep(Duration::from_millis(millis));
+        self.bids.update(|bids| std::mem::replace(bids, *bids + 1))
+    }
+
+    pub fn ponder(&self, millis: u64) -> u64 {
+        sleep(Duration::from_millis(millis));
+        self.bids.get()
     }
 
     pub fn print_and_close(&mut self, turn: &mut Turn<Self>, millis: u64) {
@@ -87,6 +99,36 @@ pub async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool)
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     false
+}
+
+// The calls wait together behind a slow timer, so they share a turn.
+#[tokio::test]
+async fn a_call_that_hangs_or_is_slow_holds_up_no_other_of_its_run_and_each_applies_once() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let until_answered = async |key: String, method: &str, args: Value| {
+        let (keyed, mut result) = (client.with("idempotency-key", &key), Value::Null);
+        let is_answered = async || {
+            let reply = offer(&keyed, "lot@a", method, args.clone()).await;
+            result = reply.json["result"].clone();
+            reply.status == 200
+        };
+        eventually("it is answered", is_answered).await;
+        result
+    };
+    until_answered("close".into(), "close_now", json!({"millis": 80})).await;
+    let hanging = cluster.client(0);
+    tokio::spawn(async move {
+        offer(&hanging, "lot@a", "ponder", json!({"millis": FOR_EVER_MS})).await;
+    });
+    let bid = |nth: u64| {
+        until_answered(nth.to_string(), "bid", json!({"millis": if nth == 10 { 300 } else { 0 }}))
+    };
+    let mut numbers = join_all((0..20).map(bid)).await;
+    numbers.sort_by_key(Value::as_u64);
+    assert_eq!(numbers, Vec::from_iter((0..20).map(Value::from)));
+    let was_abandoned = (0..SITES.len()).any(|node| cluster.log(node).contains("a handler hangs"));
+    assert!(!was_abandoned, "the bids waited until the read was given up");
 }
 
 // An edge handler blocks its thread, on whichever node owns the object.

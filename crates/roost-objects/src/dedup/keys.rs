@@ -85,6 +85,10 @@ impl KeyRow {
         Self::of_caller(request, &request.caller)
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &[u8]> {
+        std::iter::once(&self.name).chain(&self.other_names).map(Vec::as_slice)
+    }
+
     pub fn promise(&self, txn: &Txn<'_>, object: &Object, request: &Request) -> AnswerPromise {
         AnswerPromise::Key { name: self.name.clone(), lifetime: lifetime_of(txn, object, request) }
     }
@@ -167,6 +171,11 @@ pub fn recall_key(
     let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
     let Some(mut shared) = shared else { return Ok(None) };
     recall_row(rows, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
+}
+
+/// So that the waits for memory of several keys' searches overlap.
+pub fn prefetch_key(rows: &SpaceView, object: &Object, key: &KeyRow) {
+    object.header.keys.ids().for_each(|id| id.with_row(&key.name, |row| rows.prefetch(row)));
 }
 
 fn recall_row(

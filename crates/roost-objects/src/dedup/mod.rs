@@ -10,6 +10,6 @@ mod log_ages;
 pub use self::attempts::Attempts;
 pub use self::keys::{
     KeyRecord, KeyRow, answer_key, expire_keys, export_key, file_key, import_key,
-    note_ages_of_keys, recall_key, record_log_age, version_of_exported_key,
+    note_ages_of_keys, prefetch_key, recall_key, record_log_age, version_of_exported_key,
 };
 pub use self::log_ages::LogAges;

@@ -175,6 +175,18 @@ impl FairQueue {
         waiting
     }
 
+    /// Undoes [`Self::pop`], but for what the flow was charged.
+    pub fn put_back(&mut self, waiting: WaitingRequest) {
+        let Some(split) = &mut self.split else { return self.plain.push_front(waiting) };
+        let flow = waiting.delivery.request.flow();
+        let queue = split.flows.entry(flow).or_insert_with(|| {
+            split.round.push_front(flow);
+            FlowQueue::default()
+        });
+        queue.waiting.push_front(waiting);
+        split.len += 1;
+    }
+
     /// Takes a request that is to be refused: from the flow that `arrival` is about to join, or
     /// else from the front. Time before `held_until` was spent behind timers, and is no overload.
     /// One of a high priority is refused only after the longest wait.

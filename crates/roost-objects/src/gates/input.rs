@@ -51,6 +51,18 @@ impl InputGate {
         Some((waiting.since, waiting.checked_at.is_some(), self.leave(waiting)))
     }
 
+    /// Undoes [`Self::dequeue`].
+    pub fn put_back(
+        &mut self,
+        queue: &mut FairQueue,
+        delivery: Delivery,
+        since: Instant,
+        checked_at: Option<Instant>,
+    ) {
+        self.count(&delivery);
+        queue.put_back(WaitingRequest { delivery, since, checked_at });
+    }
+
     /// Takes back a request that has had its room: see [`FairQueue::defer`].
     pub fn defer(&mut self, queue: &mut FairQueue, call: RollCall, waiting: WaitingRequest) {
         self.count(&waiting.delivery);

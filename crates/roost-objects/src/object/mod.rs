@@ -26,7 +26,7 @@ use bytes::Bytes;
 use roost_api::closing::Delay;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
-use roost_types::request::{Location, Operation};
+use roost_types::request::{Flow, Location, Operation};
 use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
@@ -43,7 +43,9 @@ pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;
 pub use self::reservation::{Allowance, RENEW_AFTER, RESERVATION_LIFETIME, write_reservation};
 pub use self::run_queue::RunQueue;
-pub use self::save::{Applied, raise_version, rise_to_floor, save, save_with};
+pub use self::save::{
+    Applied, raise_version, rise_to_floor, save, save_deferred_header, save_with,
+};
 pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;
@@ -52,6 +54,9 @@ use crate::txn::Deploys;
 
 /// Requests that wait behind timers for this long are not shed, since they are not the overload.
 const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
+
+/// More would save little, and a result that is dropped takes all the later ones with it.
+pub const MAX_RUN_CALLS: usize = 32;
 
 /// An empty object stays until its attempts have expired, so they need not go to its registrar.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
@@ -96,6 +101,10 @@ pub struct Object {
     pub waiting: FairQueue,
     /// A turn that may write is running, so no other may start.
     pub running: bool,
+    /// How many calls its next turn may have. It doubles while all are kept, and falls to what was kept.
+    pub run_limit: usize,
+    /// While a run's calls are saved, the header waits for the last: whether it has yet to be written.
+    pub deferred_header: Option<bool>,
     /// Its timers have made more work than can be handled, so its alarms do not wake it for now.
     pub is_resting: bool,
     /// A deadline is due, and waits for its unfinished work.
@@ -138,6 +147,27 @@ impl Object {
     /// deploy. Its work then waits: a failure would lose a message, or be kept under a key.
     pub fn can_run(&self) -> bool {
         !self.header.importing && self.code.can_read(self.header.schema)
+    }
+
+    pub fn has_current_schema(&self) -> bool {
+        self.header.schema.is_some() && self.header.schema == self.code.schema()
+    }
+
+    /// Whether it is in the plain state in which a call changes nothing but what its handler says.
+    pub fn takes_runs(&self) -> bool {
+        self.life == Life::Here
+            && self.has_current_schema()
+            && !self.header.importing
+            && self.closing.is_none()
+            && !self.waiting.has_reads_out()
+    }
+
+    /// Other turns wait for it, unless it is a read of this flow that they may pass.
+    pub fn on_call_begun(&mut self, passing_flow: Option<Flow>) {
+        match passing_flow {
+            Some(flow) => self.waiting.on_read_begun(flow),
+            None => self.running = true,
+        }
     }
 
     /// The first in its queue, but for deadlines that wait.

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use roost_types::time::Instant;
 
+const HOT_FROM_TURNS: u32 = 10_000;
+
 #[derive(Default)]
 pub struct TurnRate {
     second: u64,
@@ -17,6 +19,16 @@ impl TurnRate {
             *self = Self { second: second_of(now), current: 0, previous: self.per_second(now) };
         }
         self.current += 1;
+    }
+
+    /// For the later calls of the turn that was counted last.
+    pub fn add(&mut self, calls: u32) {
+        self.current += calls;
+    }
+
+    /// As of its last turn. So few objects can be that their queues may keep their room.
+    pub fn is_hot(&self) -> bool {
+        self.current.max(self.previous) >= HOT_FROM_TURNS
     }
 
     /// In the last whole second.

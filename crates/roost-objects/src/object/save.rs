@@ -3,6 +3,7 @@
 
 use roost_api::runtime::RowChanges;
 use roost_storage::{Patch, with_joined};
+use roost_types::bugs::Bug;
 use roost_types::cluster::Slot;
 use roost_types::ids::LogIndex;
 
@@ -30,9 +31,9 @@ pub struct Applied {
 impl Applied {
     pub fn write(&self, rows: &mut RowWriter<'_, '_>) {
         rows.patch(&self.patch);
-        self.data
-            .iter()
-            .for_each(|(key, value)| with_joined(DATA_PREFIX, key, |row| rows.set_to(row, value)));
+        for (key, value) in self.data.iter() {
+            with_joined(DATA_PREFIX, key, |row| rows.set_to(row, value));
+        }
     }
 }
 
@@ -66,8 +67,19 @@ pub fn save_with(
         if may_expire && let Some(row) = object.last_write.row_to_save(&object.header) {
             rows.put(LAST_WRITE_ROW, row);
         }
-        rows.put(HEADER_ROW, &object.header.row());
+        match &mut object.deferred_header {
+            Some(is_unsaved) => *is_unsaved = true,
+            None => rows.put(HEADER_ROW, &object.header.row()),
+        }
     })
+}
+
+/// Ends the saving of a run. An object that has left meanwhile took its header along.
+pub fn save_deferred_header(txn: &mut Txn<'_>, object: &mut Object) {
+    let is_unsaved = object.deferred_header.take() == Some(true);
+    if is_unsaved && object.life == Life::Here && !Bug::UnsavedHeader.is_planted() {
+        txn.write_with(&object.space, |rows| rows.put(HEADER_ROW, &object.header.row()));
+    }
 }
 
 /// Enters the id in its slot, which makes this instance its one owner.

@@ -16,7 +16,7 @@ use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
 use super::run_queue::{RunQueue, RunQueues};
-use super::{InstanceId, Life, Object, ObjectCode, Precedence};
+use super::{InstanceId, Life, MAX_RUN_CALLS, Object, ObjectCode, Precedence};
 use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, LastWrite, Presence, RowsExt, TASK, TaskId};
@@ -122,6 +122,8 @@ impl Objects {
             last_write: LastWrite::default(),
             waiting: FairQueue::default(),
             running: false,
+            run_limit: MAX_RUN_CALLS,
+            deferred_header: None,
             is_resting: false,
             closing: None,
             delay: None,
@@ -147,7 +149,7 @@ impl Objects {
             object.queued = Some(queue);
             self.queues.push(queue, object.instance);
         }
-        if !has_work && !object.running {
+        if !has_work && !object.running && !object.rate.is_hot() {
             // Even an empty queue is larger than all the rest of the instance.
             object.waiting.shrink_to_fit();
         }

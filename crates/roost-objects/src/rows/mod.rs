@@ -10,6 +10,7 @@ mod layout;
 mod lineage;
 pub mod lives;
 mod promise;
+mod run_rows;
 mod shipping;
 
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub use self::layout::{
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::promise::{AnswerPromise, PromiseId};
+pub use self::run_rows::RunRows;
 pub use self::shipping::{LogPoint, Shipping, StoreSites};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::raw::{write, write_request};
 
 const ROUNDS: usize = 200;
+const BUYERS: usize = 1000;
 
 fn keyed(hall: &ObjectKey, key: String, method: &str, args: Value) -> Request {
     let key = Some(IdempotencyKey { text: key, sequence: 0 });
@@ -49,4 +50,32 @@ fn each_seat_goes_to_one_buyer_of_a_rush_though_refused_calls_have_seen_it_free(
 fn a_remembered_read_that_outlives_a_write_gives_a_seat_twice() {
     roost_core::bugs::Bug::StaleRepeatedRead.plant();
     assert!(rush_for_seats() > ROUNDS);
+}
+
+/// Bursts of buyers join without a pause, and each joins again long after that has been applied.
+fn buyers_keep_their_places() -> bool {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let (node, queue) = (sim.node("nyc1"), object_key("queue", "sale@nyc1"));
+    write(&mut sim, node, &queue, "join", json!({"buyer": "first"}));
+    for nth in 0..2 * BUYERS {
+        let args = json!({"buyer": format!("b{}", nth % BUYERS)});
+        sim.begin_request(node, keyed(&queue, nth.to_string(), "join", args));
+        if nth % 10 == 0 {
+            sim.run_for(ms(1) / 4);
+        }
+    }
+    sim.run_until(secs(5), |sim| sim.requests_in_flight() == 0);
+    write(&mut sim, node, &queue, "join", json!({"buyer": "last"})) == BUYERS + 1
+}
+
+#[test]
+fn a_rush_reads_the_rows_that_were_committed_during_it() {
+    assert!(buyers_keep_their_places());
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_view_that_outlives_an_entry_lets_a_buyer_join_twice() {
+    roost_core::bugs::Bug::StaleViewBeneath.plant();
+    assert!(!buyers_keep_their_places());
 }

@@ -94,6 +94,7 @@ mod rival_restores;
 mod roll_calls;
 mod routes;
 mod routing;
+mod runs;
 mod seeds;
 mod shard_threads;
 mod shortcuts;
