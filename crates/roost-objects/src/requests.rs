@@ -1,6 +1,8 @@
 //! Serves a request that has passed the input gate: answers a repeat from its record, and otherwise
 //! runs it, records its answer and hands the reply to the output gate.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_api::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
@@ -443,10 +445,12 @@ impl Owner<'_> {
             (filled || is_idle, origin, &request.operation)
         {
             self.migrations().follow_demand(object, origin, delivery);
+            // The first call of a run stands for all of it.
+            let mut took = Duration::ZERO;
             if !serving.is_later_in_run {
                 self.migrations().return_to_lane(object);
+                took = self.txn.cx.now.instant - serving.began;
             }
-            let took = self.txn.cx.now.instant - serving.began;
             self.migrations().spread_if_hot(object, took);
         }
         if delivery.forwards > 0 && object.life == Life::Here {

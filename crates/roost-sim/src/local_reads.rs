@@ -74,7 +74,7 @@ impl Sim {
         let Some(process) = self.process(id).filter(|process| !process.paused) else { return };
         process.reader.begin_batch(|| now);
         while let Some(turn) = self.process(id).and_then(|it| it.reader.next_turn(now.instant)) {
-            if let Some(turn) = self.run_turn(id, turn) {
+            if let Some(turn) = self.run_turn(id, turn, &mut 1) {
                 self.process(id).expect("it is running").reader.finish_turn(now.instant, turn);
             }
         }
