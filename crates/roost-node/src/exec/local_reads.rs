@@ -54,7 +54,6 @@ struct Post {
     waker: Option<Waker>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Mail {
     Read { request: Request, asker: Asker, is_authorised: bool },
     Lent(Box<LentRead>),
