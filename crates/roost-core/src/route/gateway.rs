@@ -455,9 +455,9 @@ impl Gateway {
     }
 
     fn hold(&mut self, cx: &mut Context, out: &mut Outbox, id: u64, pending: Box<PendingRequest>) {
-        // The last quarter is for calls that pass, and those of a high priority.
-        let is_full = self.bytes_like(&pending) > MAX_BYTES / 4 * 3;
-        if is_full && pending.request.rank < Rank::High {
+        // The rest is for calls to other shards.
+        let eighths = if pending.request.rank >= Rank::High { 7 } else { 6 };
+        if self.bytes_like(&pending) > MAX_BYTES / 8 * eighths {
             return self.shed(cx, out, pending);
         }
         cx.counters.held += 1;

@@ -9,6 +9,8 @@ use roost_types::time::Instant;
 
 /// One place in this many goes to the ranks in turn and not to the highest, so that none starves.
 const SHARED_ONE_IN: usize = 8;
+/// A call of a high priority that waits here delays no other, and its retry would come no sooner.
+const HIGH_CALLS_WAIT: Duration = Duration::from_millis(700);
 
 /// By the hash of their object and then by flow, each with when it came.
 type Lines = FairLines<u64, FairLines<Flow, VecDeque<(Instant, u64)>>>;
@@ -50,7 +52,8 @@ impl HeldCalls {
     pub fn take_late(&mut self, now: Instant, least: Duration, late: &mut Vec<u64>) {
         let mut taken = Vec::new();
         for (rank, lines) in Rank::ALL.into_iter().zip(&mut self.by_rank) {
-            let allowed = rank.allowed_wait().max(least);
+            let allowed = if rank >= Rank::High { HIGH_CALLS_WAIT } else { rank.allowed_wait() };
+            let allowed = allowed.max(least);
             lines.take_late(&|&(since, _)| now - since > allowed, &mut taken);
         }
         late.extend(taken.into_iter().map(|(_, id)| id));

@@ -31,6 +31,8 @@ const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
 const FEW_HELD: u32 = 32;
 /// Calls that pass the held ones may take one of so many places.
 const PLACES_PER_PASSING_CALL: u32 = 4;
+/// Those of a high priority may always have so many. Among hundreds of gateways a window may have one.
+const PLACES_FOR_HIGH_CALLS: u32 = 4;
 const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
 /// Calls that waited for a leader are a burst that takes seconds to work off. For this long after, a
 /// held call may wait longer.
@@ -137,9 +139,8 @@ impl Windows {
         if !limit.has_calls() && window.has_room(in_flight) {
             return true;
         }
-        // Among hundreds of gateways a window may have a single place.
         let has_room = window.has_room((passing + 1) * PLACES_PER_PASSING_CALL - 1)
-            || passing == 0 && pending.request.rank >= Rank::High;
+            || passing < PLACES_FOR_HIGH_CALLS && pending.request.rank >= Rank::High;
         pending.is_passing = has_room && !limit.held.has_any_ahead_of(&pending.request);
         pending.is_passing
     }
