@@ -13,7 +13,7 @@ A design review counted 14 places where a write could be held or refused. Four o
 
 So a call can now wait or be refused for load at the door, in its shard's window, and at its object. The bounds on memory, rates and quotas stay, and so does the tray between a client thread and the driver.
 
-**The core did not shrink much:** the four files and the old window were 590 lines, and their successors are about 560. The door grew by about 450.
+**The core did not shrink much:** the four files and the old window were 591 lines with their tests, and their successors are 534. The door grew from 215 to 796.
 
 ## Why the shard sends no number
 

@@ -20,7 +20,7 @@ Those went on to the core, to be routed, held and shed there, and the rounds tha
 If a refusal costs `r` of an answer, a core that is offered `k` times its capacity answers `(1 - kr) / (1 - r)` of it. So 80% at four times needs `r` under 0.06, and 50% at ten times under 0.053.
 
 A profile of browsers at 22,000 a second gave about 21 µs for each HTTP/1.1 request and its reply, of the 190 that a write costs five nodes: `r` is 0.11. The kernel's send and receive are 9 µs of that, hyper about 7, our handling of the head 4, and the decision 0.3.
-**So over HTTP/1.1 the roofline at four times is 63%, and at nine times nothing.** With the kernel's part alone it would be 85%. On a flooded WebSocket many refusals share a packet, and each costs 2 to 3 µs.
+**So over HTTP/1.1 the roofline at four times is 63%, and at nine times nothing.** With the kernel's part alone it would be 85%. On a flooded WebSocket many refusals share a packet, and cost far less.
 
 ## Decisions
 
@@ -55,6 +55,6 @@ A neighbour counts as calm by its driver and its door. Its client threads may be
 
 ## Wrong guesses
 
-- **That priority at the door was enough.** With browsers, 73% of payers got in within 1 s. Those at four nodes all did, and those at the hot owner waited 1.4 s. Its driver ran 256 client tasks between rounds, and made 16 rounds a second, so it could refuse 4,000 calls a second of the 4,400 that came. A call's rank is not known until it is read.
+- **That priority at the door was enough.** With browsers, 73% of payers got in within 1 s. Those at the hot objects' owners waited 1.1 and 1.4 s at the median, and the rest under 0.2. The busiest one's driver ran 256 client tasks between rounds, and made 16 rounds a second, so it could refuse 4,000 calls a second of the 4,400 that came. A call's rank is not known until it is read.
   It now runs 1,024. Connections that read much share 20 ms between two rounds, so that heartbeats do not wait for 1,024 floods. That took the 73% to 97%.
 - **That 200 ms is enough for a high call anywhere.** One or two payers in a hundred were shed from the owner's own window after 210 to 430 ms, since a place there came free only every third round. They may now wait 700 ms, and four may always pass.
