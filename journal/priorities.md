@@ -58,3 +58,46 @@ A neighbour counts as calm by its driver and its door. Its client threads may be
 - **That priority at the door was enough.** With browsers, 73% of payers got in within 1 s. Those at the hot objects' owners waited 1.1 and 1.4 s at the median, and the rest under 0.2. The busiest one's driver ran 256 client tasks between rounds, and made 16 rounds a second, so it could refuse 4,000 calls a second of the 4,400 that came. A call's rank is not known until it is read.
   It now runs 1,024. Connections that read much share 20 ms between two rounds, so that heartbeats do not wait for 1,024 floods. That took the 73% to 97%.
 - **That 200 ms is enough for a high call anywhere.** One or two payers in a hundred were shed from the owner's own window after 210 to 430 ms, since a place there came free only every third round. They may now wait 700 ms, and four may always pass.
+
+## Figures
+
+Five one-thread nodes on one core of an AMD EPYC machine, with several such beds side by side. "Before" is `0cd20eae` and "now" is `73d0e2db`, three runs each, in turn. A core's speed swung by up to half between runs.
+The capacity is about 8,000 a second over sockets, and 5,000 from browsers. Calls were not retried, and payers did retry.
+
+The script from above, with 900 payers:
+
+| Crowd | | Useful answers/s | % of payers in within 1 s | % charged in the surge | Elections |
+|---|---|---|---|---|---|
+| Sockets, 13,000 | Before | 7,800 · 4,100 · 8,500 | 100 · 98.6 · 100 | 100 · 99 · 100 | 0 |
+| | Now | 7,200 · 8,000 · 9,100 | 100 | 100 | 0 |
+| Sockets, 44,000: five times | Before | 7,900 · 5,400 · 3,300 | 97 · 95 · 94 | 98 · 96 · 91 | 0 |
+| | Now | 7,400 · 9,300 · 8,000 | 100 | 97.6 · 100 · 100 | 0 |
+| Sockets, 110,000: fourteen times | Before | 1,800 · 2,400 · 2,800 | 68 · 76 · 84 | 68 · 68 · 77 | 12 · 0 · 0 |
+| | Now | 3,600 · 5,800 · 5,600 | 100 | 99.8 · 99.9 · 99.9 | 0 |
+| Browsers, 7,000 | Before | 5,300 · 4,800 · 4,400 | 99.9 · 99 · 99.8 | 100 · 99 · 100 | 0 |
+| | Now | 5,100 · 5,500 · 4,300 | 100 | 100 | 0 |
+| Browsers, 26,000: five times | Before | 2,500 · 970 · 2,600 | 22 · 6 · 19 | 25 · 12 · 24 | 0 |
+| | Now | **1,000 · 1,000 · 1,400** | **80 · 83 · 83** | **63 · 78 · 92** | 0 |
+| | Now, with 256 tasks a round | 1,600 · 1,400 · 1,800 | 65 · 46 · 61 | 100 · 92 · 97 | 0 |
+
+`CORES=1 scripts/bench crowd --surge-rate N --seconds 27` on `one-metro.json`. It found no wrong answer. Seats were given away, so no card was charged.
+
+| Crowd | | Useful answers/s | % of payers in within 1 s | Their p99, s | % who saw their sale in the surge | Seconds until normal |
+|---|---|---|---|---|---|---|
+| WebSocket, 44,000 | Before | 7,600 · 7,200 · 9,200 | 98 · 96 · 95 | 1.9 · 13 · 60 | 83 · 89 · 79 | 1 |
+| | Now | 8,300 · 8,400 · 7,000 | 100 · 99.9 · 99.8 | 0.32 · 0.49 · 0.36 | 96 · 97 · 96 | 1 |
+| WebSocket, 110,000 | Before | 3,400 · 3,500 · 2,000 | 69 · 82 · 75 | 83 · 77 · 83 | 7 · 51 · 52 | 2 |
+| | Now | 5,300 · 3,200 · 2,100 | 99.3 · 99.9 · 99.8 | 0.87 · 0.55 · 0.83 | 92 · 88 · 96 | 1 |
+| HTTP/2, 40,000 | Before | 3,500 · 2,100 · 3,000 | 71 · 81 · 85 | 81 · 79 · 79 | 36 · 60 · 61 | 1 |
+| | Now | 3,900 · 4,300 · 3,700 | 99.8 · 99.8 · **88** | 0.50 · 0.60 · 3.0 | 86 · 87 · 76 | 1 |
+
+That report's count of elections includes handovers, and was 0 to 8 before and 2 to 8 now. They were not told apart.
+
+**Each step by itself** has only single runs on a busy machine. The door alone took sockets at 130,000 from 119 useful answers a second, 42% of payers and 33 elections to 6,200, 98% and none. Ranks in the window took payers' refusals from 1 or 2% to 0.3%. Naming a neighbour was not timed, since in these runs none is calm.
+
+## What stands in the way
+
+- **Over HTTP/1.1 the targets are missed, and useful work is no better than before, or worse.** Refusing five times the capacity takes most of the core, as the roofline says. The old door left more undone, and so had time to serve more. Only a cheaper refusal helps: one that is made from the raw bytes, ahead of hyper, would cost about half.
+- Over HTTP/2 useful work is about half of the capacity at five times, for the same reason.
+- Payers at a one-thread owner still wait behind its crowd, since a call's rank is unknown until it is read. Remembering which connections are under way, and polling those first, was not tried.
+- None of this was run on nodes with client threads under a flood, nor with a token for each user, so "under way" and the 16 calls a second have only unit tests and stories.
