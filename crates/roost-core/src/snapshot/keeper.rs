@@ -75,7 +75,7 @@ pub struct KeeperReport {
 #[derive(Default)]
 pub struct KeeperOutputs {
     pub out: Outbox,
-    /// Each with its distributor.
+    /// Each with its distributor, or with the holder that it is for.
     pub streamed: Vec<(NodeId, StreamMessage)>,
     /// Reads may be waiting for these copies.
     pub updated: Vec<ObjectKey>,

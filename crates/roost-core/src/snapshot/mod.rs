@@ -43,6 +43,7 @@ mod sharing;
 mod source;
 mod subscription;
 mod subscriptions;
+mod way;
 
 use std::sync::Arc;
 use std::time::Duration;

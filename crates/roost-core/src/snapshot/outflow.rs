@@ -17,7 +17,7 @@ use roost_types::ids::{NodeId, ObjectKey, SiteId};
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{
     ClassHash, InventoryItem, News, ObjectNews, Position, Proof, Renewal, Seal, StreamBatch,
-    VersionDigest, may_hold,
+    StreamMessage, VersionDigest, may_hold,
 };
 
 use super::cursor::SubscriberCursor;
@@ -25,6 +25,7 @@ use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat};
 use super::leads::ShardLeads;
 use super::source::{PublishedObject, PublishedObjects};
+use super::way::Way;
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
 /// on the age of the stamp and 200 at the distributor.
@@ -38,6 +39,7 @@ pub struct Outflow {
     holder: NodeId,
     site: SiteId,
     pub distributor: NodeId,
+    way: Way,
     pub echo: Echo,
     /// Empty until an inventory has come, so that the holder is not sent what it already has.
     pub classes: Vec<ClassHash>,
@@ -125,6 +127,7 @@ impl Outflow {
             holder: renewal.holder,
             site: cx.map.node(renewal.holder).site,
             distributor: renewal.distributor,
+            way: Way::default(),
             echo: Echo { stamp: renewal.stamp, heard_at: cx.now.instant },
             classes: Vec::new(),
             has_inventory: false,
@@ -431,6 +434,13 @@ impl Outflow {
         is_urgent: bool,
     ) -> StreamBatch {
         StreamBatch { shard: sources.shard, holder: self.holder, entries, seal, is_urgent }
+    }
+
+    /// Gives the batch with the node that it goes to first.
+    pub fn address(&mut self, now: Instant, batch: StreamBatch) -> (NodeId, StreamMessage) {
+        let message = StreamMessage::Packed(batch.into());
+        let is_direct = self.way.is_direct(now, message.bytes(), message.is_urgent());
+        (if is_direct { self.holder } else { self.distributor }, message)
     }
 
     fn draft(

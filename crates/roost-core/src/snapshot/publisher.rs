@@ -15,9 +15,7 @@ use roost_types::cluster::Regions;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, Term};
 use roost_types::time::{Instant, earliest};
 use roost_types::wire::Address;
-use roost_types::wire::snapshot::{
-    ClassHash, News, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
-};
+use roost_types::wire::snapshot::{ClassHash, News, Renewal, Seal, SnapshotMessage, StreamMessage};
 
 use super::demand::PUSH_EVERY;
 use super::leads::ShardLeads;
@@ -161,7 +159,7 @@ impl Publisher {
         }
         if renewed.needs_answer {
             let batch = outflow.sealed_batch(cx, shards, sources, true);
-            send(streamed, outflow, batch);
+            streamed.push(outflow.address(cx.now.instant, batch));
         }
         if outflow.wants_pages() {
             self.pages.enlist(&(shard, holder));
@@ -224,7 +222,7 @@ impl Publisher {
             && let Some(outflow) = outflows.get_mut(&holder)
             && let Some(batch) = outflow.push(cx, shards, sources, &[object])
         {
-            send(streamed, outflow, batch);
+            streamed.push(outflow.address(cx.now.instant, batch));
         }
     }
 
@@ -278,7 +276,7 @@ impl Publisher {
             let cost = self.shards.get_mut(&shard).and_then(|published| {
                 let outflow = published.outflows.get_mut(&holder)?;
                 let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
-                send(streamed, outflow, batch);
+                streamed.push(outflow.address(cx.now.instant, batch));
                 Some(cost)
             });
             self.pages.end_turn(&mut cx.scheduler, key, cost);
@@ -299,9 +297,9 @@ impl Publisher {
         }
         self.shards.retain(|&shard, PublishedShard { term, sources, outflows, .. }| {
             if shards.term(shard) != *term {
-                for outflow in std::mem::take(outflows).values().filter(|it| !it.is_empty()) {
+                for outflow in std::mem::take(outflows).values_mut().filter(|it| !it.is_empty()) {
                     let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
-                    send(streamed, outflow, batch);
+                    streamed.push(outflow.address(cx.now.instant, batch));
                 }
             } else if is_due {
                 outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
@@ -333,7 +331,7 @@ impl Publisher {
                     outflow.begin_beat(cx);
                     if !outflow.is_empty() {
                         let batch = outflow.sealed_batch(cx, shards, sources, false);
-                        send(streamed, outflow, batch);
+                        streamed.push(outflow.address(cx.now.instant, batch));
                     }
                     self.beat_pace.charge(now, due, sources.take_cost());
                     if outflow.wants_pages() {
@@ -365,7 +363,7 @@ impl Publisher {
                 };
                 if let Some(batch) = batch {
                     distributors.insert(outflow.distributor);
-                    send(streamed, outflow, batch);
+                    streamed.push(outflow.address(cx.now.instant, batch));
                     if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }
@@ -473,8 +471,4 @@ fn enrol(
     for holder in regions.holders(&cx.map, object).filter(|&holder| holder != cx.me) {
         outflows.entry(holder).and_modify(|outflow| outflow.enrol(object));
     }
-}
-
-fn send(streamed: &mut Vec<(NodeId, StreamMessage)>, outflow: &Outflow, batch: StreamBatch) {
-    streamed.push((outflow.distributor, StreamMessage::Packed(batch.into())));
 }
