@@ -13,6 +13,7 @@ mod continuous;
 mod dev;
 mod disks;
 mod drain_call;
+mod far_links;
 mod fences;
 mod few_descriptors;
 mod format_1;
