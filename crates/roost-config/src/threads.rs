@@ -52,6 +52,12 @@ impl Threads {
         self.client() + self.shard() > 0
     }
 
+    /// Whether a full driver has a thread to lend its near links to. With fewer cores, that would only
+    /// take one from the clients or the shards.
+    pub fn may_lend_links(&self) -> bool {
+        self.cores() >= 8
+    }
+
     /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a
     /// container's quota, to the clients who are connected.
     pub fn handshake(&self) -> usize {

@@ -33,7 +33,7 @@ use crate::front::{Front, http};
 use crate::hub::Hub;
 use crate::hub::client_threads::ClientThreads;
 use crate::hub::inbox::{Event, Inbox};
-use crate::net::far_port::FarPort;
+use crate::net::port::LinkPort;
 use crate::net::{Net, link};
 use crate::{clock, driver};
 
@@ -134,7 +134,7 @@ fn start(
     let hub = Hub::open(folder, core, inbox, threads);
     let exec = Exec::start(&hub, releases, build, blocks, client_runtimes)?;
     let has_far_thread = hub.folder().settings.threads.has_background();
-    let (far, far_runtime) = has_far_thread.then(FarPort::new).transpose()?.unzip();
+    let (far, far_runtime) = has_far_thread.then(LinkPort::new).transpose()?.unzip();
     let net = Net::open(&exec, faults, far);
     let control = Control::open(&exec, &net);
     let node = Front::open(&control);

@@ -90,7 +90,7 @@ impl Driver {
             cadence: Cadence::new(runners.len()),
             shards: ShardThreads::start(&node.exec, runners)?,
             keeper: KeeperThread::start(&node)?,
-            links: Links::new(node.net.clone()),
+            links: Links::new(node.net.clone())?,
             node,
             disks: disks.join_event_loop(),
             clock_file,

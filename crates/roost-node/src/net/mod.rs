@@ -2,11 +2,11 @@
 
 pub mod connection;
 pub mod errands;
-pub mod far_port;
 pub mod faults;
 mod informed;
 pub mod link;
 mod mailbox;
+pub mod port;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use tokio::sync::oneshot;
 use self::connection::Connection;
 use self::connection::frame::Errand;
 use self::errands::Errands;
-use self::far_port::FarPort;
 use self::faults::FaultsInForce;
 use self::informed::Informed;
+use self::port::LinkPort;
 use crate::exec::Exec;
 use crate::hub::inbox::Event;
 use crate::hub::{Hub, Room};
@@ -32,7 +32,7 @@ pub struct NetState {
     hub: Hub,
     /// Peers tell each other of blocks and builds.
     exec: Exec,
-    far: Option<Arc<FarPort>>,
+    far: Option<Arc<LinkPort>>,
     /// By [`Side`].
     for_links: [Mutex<Vec<LinkEvent>>; 2],
     pub errands: Errands,
@@ -40,10 +40,10 @@ pub struct NetState {
     pub informed: Informed,
 }
 
-/// Which thread serves a link.
+/// Which links a thread serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Side {
-    /// The driver.
+    /// The driver has them, unless it has lent them out.
     Near,
     Far,
 }
@@ -62,7 +62,7 @@ enum LinkEvent {
 }
 
 impl Net {
-    pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<FarPort>>) -> Self {
+    pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<LinkPort>>) -> Self {
         Self::new(NetState {
             hub: Hub::clone(exec),
             exec: exec.clone(),

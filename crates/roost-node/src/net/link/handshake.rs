@@ -39,7 +39,7 @@ const UNSENT_BYTES: u32 = 128 << 10;
 
 /// The links of that side get the outcome. `is_urgent` and `healed` are for [`connect`].
 pub fn start_dial(node: &Net, link: (Side, NodeId), is_urgent: bool, healed: Arc<Notify>) {
-    let runtime = node.far.as_ref().map_or_else(Handle::current, |far| far.handshakes.clone());
+    let runtime = node.far.as_ref().map_or_else(Handle::current, |far| far.runtime.clone());
     runtime.spawn(dial(node.clone(), link, is_urgent, healed));
 }
 

@@ -87,6 +87,13 @@ impl Link {
         self.waker.wake_by_ref();
     }
 
+    /// A connection that cannot be moved is lost, and the next message dials again.
+    pub fn move_to_this_thread(&mut self) {
+        let connections = std::mem::take(&mut self.connections).into_iter();
+        self.connections.extend(connections.filter_map(|it| it.move_to_this_thread().ok()));
+        self.waker.wake_by_ref();
+    }
+
     pub fn close(&mut self) {
         self.connections.iter_mut().for_each(Connection::close);
         self.waker.wake_by_ref();

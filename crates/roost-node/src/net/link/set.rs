@@ -1,6 +1,6 @@
 //! The links that one thread serves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
@@ -26,6 +26,7 @@ use crate::hub::trace;
 use crate::net::connection::frame::{Errand, Frame};
 use crate::net::connection::{Connection, frame};
 use crate::net::faults::{Faults, Path};
+use crate::net::port::Order;
 use crate::net::{LinkEvent, Net, Side};
 
 const LARGE_BYTES: usize = 512 << 10;
@@ -41,8 +42,6 @@ pub struct LinkSet {
     node: Net,
     side: Side,
     config: Arc<ClusterConfig>,
-    /// By peer, as of `config`.
-    sides: Vec<Side>,
     /// The revision of the blocks for which every link was last touched.
     blocks_seen: u64,
     /// Those in force that concern this site.
@@ -91,7 +90,6 @@ impl LinkSet {
         let config = node.folder().config();
         Self {
             faults: faults_here(&node, &config),
-            sides: sides(&node, &config),
             max_queued_bytes: MAX_QUEUED_BYTES / node.sides().len(),
             config,
             node,
@@ -112,15 +110,15 @@ impl LinkSet {
         }
     }
 
-    /// Whether the link to this peer belongs here. One that no map has yet is the driver's.
-    pub fn serves(&self, peer: NodeId) -> bool {
-        self.sides.get(peer.0 as usize).copied().unwrap_or(Side::Near) == self.side
+    /// From now on its sockets wake the calling thread's runtime.
+    pub fn move_to_this_thread(&mut self) {
+        self.links.values_mut().for_each(Link::move_to_this_thread);
     }
 
     /// Appends all that has arrived.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
         self.ready.thread.register(cx.waker());
-        self.follow_config(inputs);
+        self.follow_config();
         let mut ready = std::mem::take(&mut *self.ready.peers.lock());
         ready.sort_unstable();
         ready.dedup();
@@ -205,12 +203,11 @@ impl LinkSet {
     }
 
     /// Takes up a changed configuration: passes it on, and cuts off whoever it no longer admits.
-    pub fn follow_config(&mut self, inputs: &mut Vec<Input>) {
-        let config = self.node.folder().config();
-        if Arc::ptr_eq(&config, &self.config) {
+    pub fn follow_config(&mut self) {
+        if Arc::ptr_eq(&self.node.folder().glance(), &self.config) {
             return;
         }
-        inputs.push(Input::Map(Arc::clone(&config.map)));
+        let config = self.node.folder().config();
         self.links.retain(|&peer, link| {
             link.connections.retain(|it| it.is_allowed_by(&config));
             config.admits(peer)
@@ -219,14 +216,12 @@ impl LinkSet {
             // Each peer must show again that an authority which is still trusted vouches for it.
             self.links.values_mut().for_each(Link::close);
         }
-        let former = std::mem::replace(&mut self.sides, sides(&self.node, &config));
-        for (peer, link) in &mut self.links {
-            if former.get(peer.0 as usize) != self.sides.get(peer.0 as usize) {
+        for (&peer, link) in &mut self.links {
+            if self.node.side_of(&config.map, peer) != self.side {
                 link.close(); // Its next connection is the other thread's.
             }
         }
         self.config = config;
-        self.node.wake_far_thread();
         self.follow_faults();
         self.spread_news();
     }
@@ -324,6 +319,16 @@ impl LinkSet {
         // A real partition would hide this too.
         if !link.path.loses_received {
             self.down.push(peer);
+        }
+    }
+
+    /// Queues the messages that the driver has left at the port.
+    pub fn send_all(&mut self, orders: &mut VecDeque<Order>) {
+        let now = clock::instant();
+        for order in orders.drain(..) {
+            if let Order::Send(peer, message) = order {
+                self.send(now, peer, &message);
+            }
         }
     }
 
@@ -458,10 +463,6 @@ fn queue_for(message: &PeerMessage, bytes: usize) -> Priority {
         Some(_) if bytes > LARGE_BYTES => Priority::Bulk,
         _ => message.priority(),
     }
-}
-
-fn sides(node: &Net, config: &ClusterConfig) -> Vec<Side> {
-    config.map.node_ids().map(|peer| node.side_of(&config.map, peer)).collect()
 }
 
 fn faults_here(node: &Net, config: &ClusterConfig) -> Faults {

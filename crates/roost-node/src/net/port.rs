@@ -1,4 +1,4 @@
-//! What passes between the driver and the thread of the far links.
+//! What passes between the driver and a thread that serves links.
 //!
 //! If the driver falls behind, the thread stops reading, so the excess waits with its senders, by
 //! priority. If the thread falls behind, messages are dropped as by a full link.
@@ -21,7 +21,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::mailbox::Mailbox;
 use crate::clock;
 
-/// How many messages the driver takes at once, so that a burst is spread over its rounds.
+/// How many far messages the driver takes at once, so that a burst is spread over its rounds.
 const PORTION: usize = 16;
 /// It also takes all that have waited this long, so that long rounds starve no far peer.
 const OVERDUE: Duration = BEAT.saturating_mul(4);
@@ -32,8 +32,8 @@ const MAX_UNSENT: usize = 16 << 10;
 /// How many steps of handshakes run between two rounds, at most.
 const TASKS_PER_ROUND: u32 = 32;
 
-pub struct FarPort {
-    pub handshakes: Handle,
+pub struct LinkPort {
+    pub runtime: Handle,
     unsent: Mailbox<Order>,
     /// Each with the time at which it was posted.
     arrivals: Mailbox<(Instant, Input)>,
@@ -46,7 +46,7 @@ pub enum Order {
     Look,
 }
 
-impl FarPort {
+impl LinkPort {
     /// The runtime is for the thread.
     pub fn new() -> io::Result<(Arc<Self>, Runtime)> {
         let runtime = Builder::new_current_thread()
@@ -54,13 +54,18 @@ impl FarPort {
             .event_interval(TASKS_PER_ROUND)
             .max_blocking_threads(side_thread::BLOCKING_THREADS)
             .build()?;
-        let (handshakes, (unsent, arrivals, is_stopped)) =
-            (runtime.handle().clone(), Default::default());
-        Ok((Arc::new(Self { handshakes, unsent, arrivals, is_stopped }), runtime))
+        let (unsent, arrivals, is_stopped) = Default::default();
+        Ok((
+            Arc::new(Self { runtime: runtime.handle().clone(), unsent, arrivals, is_stopped }),
+            runtime,
+        ))
     }
 
     /// Takes the messages, and returns how many of them it had no room for.
     pub fn send(&self, messages: &mut Vec<(NodeId, PeerMessage)>) -> usize {
+        if messages.is_empty() {
+            return 0;
+        }
         self.unsent.post(|unsent| {
             let if_none_is_dropped = unsent.len() + messages.len();
             for (peer, message) in messages.drain(..) {
@@ -86,6 +91,10 @@ impl FarPort {
 
     pub fn take_portion(&self, cx: &Context<'_>, inputs: &mut Vec<Input>) {
         self.arrivals.read(Some(cx), |arrivals| take_portion(arrivals, clock::instant, inputs));
+    }
+
+    pub fn take_all(&self, cx: &Context<'_>, inputs: &mut Vec<Input>) {
+        self.arrivals.read(Some(cx), |arrivals| inputs.extend(arrivals.drain(..).map(|it| it.1)));
     }
 
     pub fn has_arrivals(&self) -> bool {
