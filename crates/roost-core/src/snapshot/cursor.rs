@@ -3,6 +3,7 @@
 //! Updates are pushed, and nothing acknowledges them. A subscriber that misses one says where it
 //! stands, and its cursor goes back there.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_storage::copier::{Limits, Page};
 use roost_types::ids::Version;
+use roost_types::rows::PackedPatch;
+use roost_types::rows::edit::Edit;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Delta, Head, News, Position, Proof, Update};
 
@@ -24,6 +27,8 @@ const HISTORY_BYTES: usize = 4 << 20;
 pub struct History {
     deltas: VecDeque<(Instant, Arc<Delta>)>,
     bytes: usize,
+    /// The last few as one. Subscribers on the same beat are at the same version.
+    merged: Cell<Option<Arc<Delta>>>,
 }
 
 impl History {
@@ -36,6 +41,7 @@ impl History {
     }
 
     pub fn trim(&mut self, now: Instant) {
+        self.merged.take();
         while let Some((at, delta)) = self.deltas.front()
             && (now - *at > HISTORY_AGE || self.bytes > HISTORY_BYTES)
         {
@@ -49,9 +55,21 @@ impl History {
         assert!(self.deltas.back().is_none_or(|(_, last)| Some(last.to) == offered));
     }
 
-    fn deltas_after(&self, version: Version) -> Vec<Arc<Delta>> {
-        let first = self.deltas.partition_point(|(_, delta)| delta.to <= version);
-        self.deltas.range(first..).map(|(_, delta)| delta.clone()).collect()
+    /// As one, so that a row is sent once however often it has changed.
+    fn changes_after(&self, version: Version) -> Option<Arc<Delta>> {
+        let start = self.deltas.partition_point(|(_, delta)| delta.to <= version);
+        let ((_, first), (_, last)) = (self.deltas.get(start)?, self.deltas.back()?);
+        if start + 1 == self.deltas.len() {
+            return Some(Arc::clone(first));
+        }
+        let (from, to) = (first.from, last.to);
+        let merged = self.merged.take().filter(|it| (it.from, it.to) == (from, to));
+        let merged = merged.unwrap_or_else(|| {
+            let changes = PackedPatch::merged(self.deltas.range(start..).map(|it| &it.1.changes));
+            Arc::new(Delta { from, to, bytes: changes.edits().map(Edit::size).sum(), changes })
+        });
+        self.merged.set(Some(Arc::clone(&merged)));
+        Some(merged)
     }
 }
 
@@ -100,7 +118,7 @@ impl SubscriberCursor {
                 outline: behind.map(|it| it.outline).unwrap_or_default(),
             },
         };
-        let deltas = history.deltas_after(position.version);
+        let deltas = Vec::from_iter(history.changes_after(position.version));
         position.version = position.version.max(head.version);
         if position.unread.is_none() {
             let grown: usize = deltas.iter().map(|delta| delta.bytes).sum();

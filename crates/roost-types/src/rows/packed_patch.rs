@@ -3,6 +3,7 @@
 //! It is encoded as a [`Patch`] is. That has two allocations for each row, and making and freeing
 //! those took a busy holder of snapshot copies as long as applying the rows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
@@ -19,6 +20,26 @@ pub struct PackedPatch {
 }
 
 impl PackedPatch {
+    /// One that does what these do in turn.
+    pub fn merged<'a>(patches: impl Iterator<Item = &'a Self>) -> Self {
+        let (mut cleared, mut rows) = (BTreeSet::new(), BTreeMap::<&[u8], _>::new());
+        for edit in patches.flat_map(Self::edits) {
+            match edit {
+                Edit::Clear(prefix) => {
+                    let rest = rows.range(prefix..).map(|(&key, _)| key);
+                    let doomed = Vec::from_iter(rest.take_while(|key| key.starts_with(prefix)));
+                    doomed.into_iter().for_each(|key| _ = rows.remove(key));
+                    cleared.insert(prefix);
+                }
+                Edit::Set(key, value) => _ = rows.insert(key, value),
+            }
+        }
+        let mut merged = Self::default();
+        cleared.into_iter().for_each(|prefix| merged.push(Edit::Clear(prefix)));
+        rows.into_iter().for_each(|(key, value)| merged.push(Edit::Set(key, value)));
+        merged
+    }
+
     pub fn edits(&self) -> Edits<'_> {
         Edits(&self.edits)
     }
@@ -136,6 +157,38 @@ impl<'de> Visitor<'de> for Rows<&mut PackedPatch> {
 mod tests {
     use super::*;
     use crate::codec::{decode, encode};
+
+    #[test]
+    fn a_merged_patch_leaves_the_rows_that_its_parts_do() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let apply = |mut rows: BTreeMap<Vec<u8>, Vec<u8>>, patch: &PackedPatch| {
+            for edit in patch.edits() {
+                match edit {
+                    Edit::Clear(prefix) => rows.retain(|key, _| !key.starts_with(prefix)),
+                    Edit::Set(key, Some(value)) => _ = rows.insert(key.into(), value.into()),
+                    Edit::Set(key, None) => _ = rows.remove(key),
+                }
+            }
+            rows
+        };
+        for _ in 0..2000 {
+            let patches = [(); 5].map(|()| {
+                PackedPatch::from(&(0..4).fold(Patch::default(), |patch, _| {
+                    let key = Vec::from_iter((0..random.u8(..4)).map(|_| random.u8(..2)));
+                    match random.u8(..8) {
+                        0 => patch.clear(key),
+                        1 | 2 => patch.remove(key),
+                        _ => patch.put(key, vec![random.u8(..)]),
+                    }
+                }))
+            });
+            let merged = PackedPatch::merged(patches[1..].iter());
+            assert!(merged.edits().are_in_order());
+            let after = |count| patches[..count].iter().fold(BTreeMap::new(), apply);
+            // A copy may be at any version that the merged patch spans.
+            (1..=5).for_each(|count| assert_eq!(apply(after(count), &merged), after(5)));
+        }
+    }
 
     #[test]
     fn it_has_the_encoding_of_a_patch_and_refuses_one_that_is_cut_short() {
