@@ -50,6 +50,8 @@ feed it. A queue between nodes may drop, since its sender tries again.
 | Queue | Bound | Deadline | Shares |
 |---|---|---|---|
 | A link's outbox | 4, 32 and 16 MiB by priority, and 256 MiB over all links | The link's silence | By priority |
+| Messages for a thread of links | 16,384, and as many again that keep leases | Emptied in every round | None |
+| Messages from it | What it reads in 20 ms | 4 ms, and then the driver takes all | None |
 | Packets kept for a second copy | 4 MiB, and then the oldest go | Their acknowledgement | None |
 | Entries on their way to a follower | 2 MiB | None | A window for each follower |
 | What the links' thread has read | 16 readings, and then it stops reading | Emptied in every round | None |
