@@ -17,8 +17,7 @@ That is 40% of a core, however it is arranged. Only fewer packets lower it, and 
 | All on the driver | 98 | Overloaded | | 91 |
 | Far ones on a thread | 14.5 | 5.1 / 10.8 | 10 | 95 |
 | The same, after shards' steps left the driver and rests were reworked | Overloaded | 5.9 / 12.9 | 12 | 100 |
-| That, with near ones on a second thread on every node (`TRY`) | Overloaded | 2.1 / 4.5 | 70 | 83 |
-RESULT
+| That, with near ones on a second thread on every node | Overloaded | 2.1 / 4.5 | 70 | 83 |
 
 The overloads were one full shard, which other work has since split. So the owners' own stages say more than the p99. The far thread alone took their time to reply from 5.5 and 6.0 ms to 3.3 and 4.0 at the median, and a packet's wait from 0.60 and 0.85 to 0.36 and 0.44.
 
@@ -37,7 +36,6 @@ Counted for each request while copies were still filling, which is a fifth more 
 |---|---|
 | Before | 2,150 to 2,290 |
 | Heavy batches go straight to their holder | 1,720 |
-BYTES
 
 A distributor exists to save packets, but every byte crossed twice. 99% of the bytes are in streams with batches of 1 KiB or more, and sending those directly adds about 2% to all packets.
 A hall's counts and chunks of seats change with every hold, so merging halves its changes on a beat. It gains 6% on a chat.
