@@ -12,11 +12,11 @@ use roost_types::wire::raft::{RaftMessage, SenderInfo};
 
 use crate::host::ShardEvent;
 use crate::lending::{
-    Borrower, LeaderSummary, LedShards, Loan, RaftMail, RaftParcel, RaftReport, RunnerId,
+    AckTally, Borrower, LeaderSummary, LedShards, Loan, RaftMail, RaftParcel, RaftReport, RunnerId,
 };
 use crate::replica::Replica;
 use crate::replication::DueTimers;
-use crate::timing::HEARTBEAT;
+use crate::timing::{HEARTBEAT, LAZY_DELAY};
 use crate::{Shards, roster};
 
 /// A runner holds its lock for one step, unless a read of the store holds it up.
@@ -27,8 +27,8 @@ impl Shards {
     /// Shards that start to serve from now on may be lent to the new runner.
     pub fn add_runner(&mut self) -> (RunnerId, Arc<Mutex<LedShards>>) {
         let shards = Arc::new(Mutex::new(LedShards::new(self.hub.view, self.hub.storage.clone())));
-        let (mail, due) = Default::default();
-        self.runners.push(Borrower { shards: Arc::clone(&shards), mail, due, is_wanted: false });
+        let (mail, due, is_wanted, acks_due) = Default::default();
+        self.runners.push(Borrower { shards: Arc::clone(&shards), mail, due, is_wanted, acks_due });
         (RunnerId(self.runners.len() - 1), shards)
     }
 
@@ -52,22 +52,22 @@ impl Shards {
             let runner = runners.min_by_key(burden).expect("a node has a runner");
             let replica = self.replicas.remove(&shard).expect("it has just started to serve");
             let summary = LeaderSummary::of(cx.now.instant, &replica).expect("it serves");
-            self.loans.insert(shard, Loan { runner, term, summary, recalled_because: None });
+            let acks = AckTally::default();
+            self.loans.insert(shard, Loan { runner, term, summary, acks, recalled_because: None });
             let borrower = &mut self.runners[runner.0];
             borrower.shards.lock().replicas.insert(shard, replica);
-            borrower.mail.push(RaftMail::Event(event));
+            borrower.post(RaftMail::Event(event));
         }
     }
 
     pub fn has_mail_for(&self, runner: RunnerId) -> bool {
-        let borrower = &self.runners[runner.0];
-        borrower.is_wanted || !borrower.mail.is_empty()
+        self.runners[runner.0].is_wanted
     }
 
     /// It must reach the runner no later than any call that the node has had for it so far.
     pub fn take_parcel(&mut self, runner: RunnerId) -> RaftParcel {
-        let Borrower { mail, due, is_wanted, .. } = &mut self.runners[runner.0];
-        *is_wanted = false;
+        let Borrower { mail, due, is_wanted, acks_due, .. } = &mut self.runners[runner.0];
+        (*is_wanted, *acks_due) = (false, None);
         let (mail, due) = (std::mem::take(mail), std::mem::take(due));
         RaftParcel { view: self.hub.view, peers: self.hub.peers.clone(), due, mail }
     }
@@ -84,12 +84,14 @@ impl Shards {
                 self.take_back(cx, shard, &mut lent_to.lock(), "it has stepped down");
                 continue;
             };
+            loan.acks.keep(&summary.membership.voters);
             loan.summary = summary;
             if paused_at < self.paused_at && !Bug::LeaseFromBeforePause.is_planted() {
                 loan.summary.forfeit_lease();
             }
-            self.runners[loan.runner.0].is_wanted |=
-                loan.summary.awaits_sync && synced < self.hub.storage.synced();
+            let borrower = &mut self.runners[loan.runner.0];
+            borrower.is_wanted |= loan.summary.awaits_sync && synced < self.hub.storage.synced()
+                || loan.summary.needs_every_ack && borrower.acks_due.is_some();
         }
         self.hub.act_on(outputs);
         for (sender, message) in returned {
@@ -101,12 +103,32 @@ impl Shards {
 
     /// Gives the message back if its shard is not lent.
     pub(crate) fn post(&mut self, sender: SenderInfo, message: RaftMessage) -> Option<RaftMessage> {
-        let Some(loan) = self.loans.get(&message.shard) else { return Some(message) };
+        let Some(loan) = self.loans.get_mut(&message.shard) else { return Some(message) };
         // A runner that is stuck must not pile up mail.
-        if loan.recalled_because.is_none() {
-            self.runners[loan.runner.0].mail.push(RaftMail::Message(sender, message));
+        if loan.recalled_because.is_some() {
+            return None;
+        }
+        let borrower = &mut self.runners[loan.runner.0];
+        let is_spare = message.term == loan.term
+            && loan.summary.membership.voters.contains(&sender.node)
+            && loan.acks.is_spare(sender.node, &message.body);
+        if is_spare && !loan.summary.needs_every_ack {
+            borrower.acks_due.get_or_insert(sender.arrived + LAZY_DELAY);
+            borrower.mail.push(RaftMail::Message(sender, message));
+        } else {
+            borrower.post(RaftMail::Message(sender, message));
         }
         None
+    }
+
+    pub(crate) fn unread_acks_due(&self) -> Option<Instant> {
+        self.runners.iter().filter_map(|it| it.acks_due).min()
+    }
+
+    pub(crate) fn post_unread_acks(&mut self, now: Instant) {
+        for borrower in &mut self.runners {
+            borrower.is_wanted |= borrower.acks_due.is_some_and(|due| due <= now);
+        }
     }
 
     /// Has each runner with a shard that `needs_it` take a step, in which these timers are `due`.
@@ -165,7 +187,7 @@ impl Shards {
         // There is none if it stepped down at the runner, which has then told the owner itself.
         let end = self.hub.events.iter().position(is_its_end);
         let end = end.and_then(|position| self.hub.events.remove(position));
-        self.runners[loan.runner.0].mail.extend(end.map(RaftMail::Event));
+        end.into_iter().for_each(|end| self.runners[loan.runner.0].post(RaftMail::Event(end)));
         if let Some(replica) = self.replicas.get_mut(&shard) {
             self.hub.step(|host| replica.on_synced(cx, host));
         }

@@ -177,6 +177,7 @@ impl Shards {
             incarnation: message.from.incarnation,
             sent: message.from.at,
             sent_after: message.echo.filter(|it| it.incarnation == cx.incarnation).map(|it| it.at),
+            arrived: cx.now.instant,
         };
         cx.clock.learn_era(message.clock.era);
         if let Some(echoed) = sender.sent_after {
@@ -265,6 +266,7 @@ impl Shards {
                 .for_each(|it| self.hub.step(|host| it.withdraw(cx, host, "the node has failed")));
         }
         self.recall_leaders(cx);
+        self.post_unread_acks(cx.now.instant);
         self.advance_stop(cx);
         if self.health.fault().is_none() {
             self.replicas
@@ -350,7 +352,8 @@ impl Shards {
         let replicas = self.replicas.values().filter(|_| self.health.fault().is_none());
         let storage = &self.hub.storage;
         let checkpoint = storage.checkpoint_due_at().map(|due| due.max(self.try_locks_at));
-        let timers = [self.hub.view.lazy_at, storage.sync_due_at(), checkpoint];
+        let timers =
+            [self.hub.view.lazy_at, storage.sync_due_at(), checkpoint, self.unread_acks_due()];
         let stop = self.stop.as_ref().and_then(Stop::wake_at);
         let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)

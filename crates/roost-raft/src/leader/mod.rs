@@ -380,11 +380,13 @@ impl Leadership {
         let eager =
             self.fanout.recipients(cx, host.peers, followers, state, self.handover.is_some());
         let heartbeats = self.lease.plan_heartbeats(cx, host, followers, state.log(), due);
-        self.read_shortcuts.announce(host, member, followers, self.roll_calls.first_unanswered());
+        let unanswered = self.roll_calls.first_unanswered();
+        self.read_shortcuts.announce((cx, host, member), followers, (unanswered, due.any()));
+        self.shortcuts.announce(cx, host, state, followers, due.any());
         let racers = &self.fanout.racers(cx, host.peers, followers, state.log());
         let mut roll_call = self.roll_calls.plan(cx, host.peers, followers, state.log(), racers);
         if let Some(asking) = &mut roll_call {
-            self.read_shortcuts.ask(host, member, followers, racers, asking);
+            self.read_shortcuts.ask((cx, host, member), followers, racers, asking);
         }
         let sender = AppendSender {
             member,
@@ -399,7 +401,7 @@ impl Leadership {
             serves: self.can_commit(cx.now.instant, state),
         };
         sender.replicate(cx, host, &mut self.followers);
-        self.shortcuts.flush(cx, host, member, &self.followers, (eager, racers));
+        self.shortcuts.ask(cx, host, member, &self.followers, (eager, racers));
     }
 
     /// Something has happened that the next flush must see.
@@ -468,6 +470,15 @@ impl Leadership {
     /// take note of that sync.
     pub fn awaits_own_sync(&self, state: &PersistentState) -> bool {
         self.followers.iter().any(|it| it.matched > state.durable())
+    }
+
+    /// Whether an ack can give it work though it is not the second of its kind.
+    pub fn needs_every_ack(&self, now: Instant, member: &Member) -> bool {
+        let (state, log) = (&member.state, member.state.log());
+        let is_plain = state.is_settled() && !log.membership().is_joint() && member.is_confirmed();
+        !(is_plain && self.is_steady())
+            || self.awaits_own_sync(state)
+            || self.followers.iter().any(|it| it.is_held_back(now, log))
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -9,6 +9,7 @@
 //! things that concern all replicas at once, such as a checkpoint or a stop, the node locks the
 //! runners' tables and gathers them.
 
+mod acks;
 mod led;
 mod post;
 mod summary;
@@ -17,7 +18,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_types::ids::Term;
+use roost_types::time::Instant;
 
+pub use self::acks::AckTally;
 pub use self::led::LedShards;
 pub use self::post::{RaftMail, RaftParcel, RaftReport, RunnerId};
 pub use self::summary::LeaderSummary;
@@ -27,6 +30,7 @@ pub struct Loan {
     pub runner: RunnerId,
     pub term: Term,
     pub summary: LeaderSummary,
+    pub acks: AckTally,
     /// The node no longer counts as the leader, and takes the replica back as soon as it can.
     pub recalled_because: Option<&'static str>,
 }
@@ -45,4 +49,13 @@ pub struct Borrower {
     pub due: DueTimers,
     /// It should get a parcel, even an empty one.
     pub is_wanted: bool,
+    /// When it gets one at the latest, if its mail has acks that were not worth a step.
+    pub acks_due: Option<Instant>,
+}
+
+impl Borrower {
+    pub fn post(&mut self, mail: RaftMail) {
+        self.mail.push(mail);
+        self.is_wanted = true;
+    }
 }

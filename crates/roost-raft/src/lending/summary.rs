@@ -20,6 +20,7 @@ pub struct LeaderSummary {
     pub supported_until: Instant,
     /// A follower has synced an entry whose own copy is not yet durable.
     pub awaits_sync: bool,
+    pub needs_every_ack: bool,
     lease_until: Instant,
     can_commit: bool,
     /// From then on, a gateway may know of a commit that the leader does not.
@@ -40,6 +41,7 @@ impl LeaderSummary {
             membership: Arc::clone(state.log().membership()),
             supported_until: leadership.lease().supported_until(),
             awaits_sync: leadership.awaits_own_sync(state),
+            needs_every_ack: leadership.needs_every_ack(now, member),
             lease_until: leadership.lease().held_until(),
             can_commit: leadership.can_commit(now, state),
             ahead_of_gateways_until: leadership.ahead_of_gateways_at(Instant(u64::MAX), commit),

@@ -101,6 +101,14 @@ impl Replica {
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
+            (Rpc::Reports { index, gateways }, Role::Following(follower)) if is_current => {
+                gateways.into_iter().for_each(|gateway| follower.owe_report(index, gateway));
+            }
+            (Rpc::ReportPresences { gateways }, Role::Following(_)) if is_current => {
+                gateways
+                    .into_iter()
+                    .for_each(|it| Follower::report_presence(host, member, from, it));
+            }
             (Rpc::ReportPresence { gateway }, Role::Following(_)) if is_current => {
                 Follower::report_presence(host, member, from, gateway);
             }
@@ -132,6 +140,7 @@ impl Replica {
             // These are late, or for a role that it no longer has.
             (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::OutOfRoom, _) => {}
             (Rpc::Report { .. } | Rpc::ReportPresence { .. } | Rpc::NothingLost, _) => {}
+            (Rpc::Reports { .. } | Rpc::ReportPresences { .. }, _) => {}
             (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_) | Rpc::ShortOfRoom, _) => {}
         }
     }

@@ -10,6 +10,7 @@ mod followers;
 mod lease;
 mod progress;
 mod read_shortcut;
+mod reporters;
 mod roll_call;
 mod send;
 mod shortcut;

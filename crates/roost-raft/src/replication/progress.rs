@@ -158,7 +158,7 @@ impl FollowerProgress {
         }
         let (_, sent_at) = self.timed.take_if(|(timed, _)| *timed <= index)?;
         self.timed = (self.sent > index).then_some((self.sent, self.last_sent_at));
-        Some(now - sent_at)
+        Some(from.arrived - sent_at)
     }
 
     /// Begins, advances or ends the follower's copy, and credits its writers with what it has
@@ -277,6 +277,11 @@ impl FollowerProgress {
     pub fn is_open(&self, now: Instant, log: &Log) -> bool {
         let in_flight = log.bytes_between(self.matched.max(self.resumed.0), self.sent);
         self.takes_entries() && !self.is_silent(now) && !self.is_spared && in_flight < WINDOW_BYTES
+    }
+
+    /// Whether its next ack may let more entries go.
+    pub fn is_held_back(&self, now: Instant, log: &Log) -> bool {
+        !self.is_open(now, log) && !self.is_silent(now)
     }
 
     /// The entry after which the log should be kept for it. A copy is dear, so the log is kept for

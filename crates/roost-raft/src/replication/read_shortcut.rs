@@ -9,95 +9,92 @@
 
 use std::collections::VecDeque;
 
-use roost_types::cluster::MEMBERS;
+use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::wire::raft::{CommitNews, Rpc, TermPresence};
 use smallvec::SmallVec;
 
 use super::fanout::Racers;
 use super::followers::{Followers, Pair};
+use super::reporters::{Reporters, Untold, ask_for_reports};
 use super::roll_call::{Asking, RollCall};
-use crate::host::{Host, ReplicaOutput};
+use crate::host::Host;
 use crate::member::Member;
 
-/// Each is kept until its gateway has been told that the roll call was answered. Sorted by call.
 #[derive(Default)]
-pub struct ReadShortcuts(VecDeque<ReadShortcut>);
+pub struct ReadShortcuts {
+    /// Sorted by call.
+    unanswered: VecDeque<ReadShortcut>,
+    untold: Untold,
+}
 
 struct ReadShortcut {
     call: RollCall,
     gateway: NodeId,
-    reporters: Pair,
-    /// The reporters and any racers, and the other followers too once the roll call is late.
-    asked: SmallVec<[NodeId; MEMBERS]>,
+    reporters: Reporters,
 }
 
 impl ReadShortcuts {
     pub fn has(&self, call: RollCall, gateway: NodeId) -> bool {
-        self.0.iter().rev().take_while(|it| it.call == call).any(|it| it.gateway == gateway)
+        self.unanswered
+            .iter()
+            .rev()
+            .take_while(|it| it.call == call)
+            .any(|it| it.gateway == gateway)
     }
 
-    pub fn add(&mut self, call: RollCall, gateway: NodeId, reporters: Pair) {
-        self.0.push_back(ReadShortcut { call, gateway, reporters, asked: SmallVec::new() });
+    pub fn add(&mut self, call: RollCall, gateway: NodeId, pair: Pair) {
+        self.unanswered.push_back(ReadShortcut { call, gateway, reporters: Reporters::new(pair) });
     }
 
-    /// Tells gateways of the roll calls before `unanswered`. One awaits that news if too few of
-    /// those who were asked to report to it have answered the leader.
+    /// Tells gateways of the roll calls before `unanswered`.
     pub fn announce(
         &mut self,
-        host: &mut Host<'_>,
-        member: &Member,
+        (cx, host, member): (&Context, &mut Host<'_>, &Member),
         followers: &Followers,
-        unanswered: RollCall,
+        (unanswered, is_timer_due): (RollCall, bool),
     ) {
-        let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();
-        while let Some(done) = self.0.pop_front_if(|it| it.call < unanswered) {
-            let has_answered = |node: &&NodeId| {
-                followers.get(**node).is_some_and(|it| it.promised > Some(done.call.0))
-            };
-            let is_short = done.asked.iter().filter(has_answered).count() < done.reporters.len();
-            match gateways.iter_mut().find(|(gateway, _)| *gateway == done.gateway) {
-                Some((_, is_awaited)) => *is_awaited |= is_short,
-                None => gateways.push((done.gateway, is_short)),
-            }
+        while let Some(done) = self.unanswered.pop_front_if(|it| it.call < unanswered) {
+            let has_answered =
+                |node| followers.get(node).is_some_and(|it| it.promised > Some(done.call.0));
+            self.untold.add(done.gateway, done.reporters.need(has_answered));
         }
         let (shard, term) = (member.state.shard, member.state.term());
         let presence = TermPresence { shard, term, asked_at: unanswered.0 };
-        for (gateway, is_awaited) in gateways {
-            let news = CommitNews::QuorumPresent { presence, is_awaited };
-            host.outbox.push(ReplicaOutput::TellGateway(gateway, news));
-        }
+        self.untold.tell((cx, host), is_timer_due, |is_awaited| CommitNews::QuorumPresent {
+            presence,
+            is_awaited,
+        });
     }
 
     /// Asks for reports, and adds those whom it asks to the roll call. Only the newest read of each
     /// gateway needs any, since a report covers all earlier ones.
     pub fn ask(
         &mut self,
-        host: &mut Host<'_>,
-        member: &Member,
+        (cx, host, member): (&Context, &mut Host<'_>, &Member),
         followers: &Followers,
         racers: &Racers,
         asking: &mut Asking,
     ) {
         let is_late = asking.is_for_everyone();
-        let mut sent = SmallVec::<[(NodeId, NodeId); 8]>::new();
-        let due = self.0.iter_mut().rev().take_while(|it| is_late || it.asked.is_empty());
-        for ReadShortcut { gateway, reporters, asked, .. } in due {
-            for follower in followers.iter() {
-                let node = follower.node;
-                let is_wanted = reporters.contains(&node)
-                    || racers.contains(&node)
-                    || (is_late && follower.confirmed);
-                if !is_wanted || asked.contains(&node) {
-                    continue;
-                }
-                asked.push(node);
-                if !sent.contains(&(node, *gateway)) {
-                    sent.push((node, *gateway));
-                    asking.add(node);
-                    member.send(host, node, Rpc::ReportPresence { gateway: *gateway });
+        let newest = self.unanswered.iter_mut().rev();
+        let mut due = SmallVec::<[_; 16]>::from_iter(
+            newest.take_while(|it| is_late || !it.reporters.are_asked()),
+        );
+        for follower in followers.iter() {
+            let mut gateways = SmallVec::<[NodeId; 16]>::new();
+            for ReadShortcut { gateway, reporters, .. } in &mut due {
+                if reporters.enlist(follower, racers, is_late) && !gateways.contains(gateway) {
+                    gateways.push(*gateway);
+                    asking.add(follower.node);
                 }
             }
+            ask_for_reports(
+                (cx, host, member),
+                (follower.node, &gateways),
+                |gateway| Rpc::ReportPresence { gateway },
+                |gateways| Rpc::ReportPresences { gateways },
+            );
         }
     }
 }

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 use super::fanout::{Fanout, Racers, Recipients};
 use super::followers::{Followers, Pair};
-use super::progress::FollowerProgress;
+use super::reporters::{Reporters, Untold, ask_for_reports};
 use crate::host::{Host, Peers, ReplicaOutput, TYPICAL_SYNC};
 use crate::log::{Log, PersistentState};
 use crate::member::Member;
@@ -46,22 +46,21 @@ pub struct ReplyOffer {
     pub once_synced: Option<RecordSeq>,
 }
 
-/// A leader's shortcuts, each until its gateway has been told of the commit.
+/// A leader's shortcuts, each until its entry is committed.
 #[derive(Default)]
 pub struct Shortcuts {
     /// The gateways that are to have one for the open entry.
     for_open_entry: Vec<NodeId>,
     /// Sorted by index.
     sealed: VecDeque<Shortcut>,
+    untold: Untold,
 }
 
 struct Shortcut {
     index: LogIndex,
     gateway: NodeId,
-    /// The followers that the entry went to first.
-    reporters: Pair,
-    /// The reporters and any racers, and the other followers too once the commit is late.
-    asked: SmallVec<[NodeId; MEMBERS]>,
+    /// Its pair are the followers that the entry went to first.
+    reporters: Reporters,
 }
 
 /// Times the ways to a gateway, from the moment at which an entry is sent.
@@ -236,58 +235,63 @@ impl Shortcuts {
         self.sealed.back().is_some_and(|last| last.index > index)
     }
 
-    /// Tells gateways of commits, and asks for reports: of every follower, if all get the entries.
-    pub fn flush(
+    /// Asks for reports: of every follower, if all get the entries.
+    pub fn ask(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         host: &mut Host<'_>,
         member: &Member,
         followers: &Followers,
         (recipients, racers): (Recipients, &Racers),
     ) {
         let (state, is_late) = (&member.state, matches!(recipients, Recipients::Everyone));
-        self.announce_commit(host, state, followers);
-        for shortcut in self.sealed.iter_mut().filter(|it| is_late || it.asked.is_empty()) {
-            let Shortcut { index, gateway, reporters, .. } = *shortcut;
-            if shortcut.asked.is_empty() && index > state.durable() {
-                // The provisional reply should arrive no later than the reports.
-                let forecast = Forecast { cx, peers: host.peers, followers, state };
-                host.storage.hurry(cx.now.instant + forecast.time_to_sync(reporters, gateway));
-            }
-            for &FollowerProgress { node, confirmed, .. } in followers.iter() {
-                let is_wanted =
-                    reporters.contains(&node) || racers.contains(&node) || (is_late && confirmed);
-                if is_wanted && !shortcut.asked.contains(&node) {
-                    shortcut.asked.push(node);
-                    member.send(host, node, Rpc::Report { index, gateway });
-                }
+        let due = self.sealed.iter_mut().filter(|it| is_late || !it.reporters.are_asked());
+        let mut due = SmallVec::<[_; 16]>::from_iter(due);
+        // Each provisional reply should arrive no later than its reports.
+        let forecast = Forecast { cx, peers: host.peers, followers, state };
+        let unsynced =
+            due.iter().filter(|it| !it.reporters.are_asked() && it.index > state.durable());
+        if let Some(time) =
+            unsynced.map(|it| forecast.time_to_sync(it.reporters.pair, it.gateway)).min()
+        {
+            host.storage.hurry(cx.now.instant + time);
+        }
+        for of_entry in due.chunk_by_mut(|one, next| one.index == next.index) {
+            let index = of_entry[0].index;
+            for follower in followers.iter() {
+                let enlist = |it: &mut &mut Shortcut| {
+                    it.reporters.enlist(follower, racers, is_late).then_some(it.gateway)
+                };
+                let gateways =
+                    SmallVec::<[_; 16]>::from_iter(of_entry.iter_mut().filter_map(enlist));
+                ask_for_reports(
+                    (cx, host, member),
+                    (follower.node, &gateways),
+                    |gateway| Rpc::Report { index, gateway },
+                    |gateways| Rpc::Reports { index, gateways },
+                );
             }
         }
     }
 
-    /// A gateway awaits the news if too few of those who were asked to report have the entry.
-    fn announce_commit(
+    /// Tells gateways of commits.
+    pub fn announce(
         &mut self,
+        cx: &Context,
         host: &mut Host<'_>,
         state: &PersistentState,
         followers: &Followers,
+        is_timer_due: bool,
     ) {
         let entry = EntryId { shard: state.shard, term: state.term(), index: state.commit() };
-        let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();
         while let Some(done) = self.sealed.pop_front_if(|it| it.index <= entry.index) {
-            let has_synced =
-                |&node: &NodeId| followers.get(node).is_some_and(|it| it.matched >= done.index);
-            let is_short =
-                done.asked.iter().filter(|node| has_synced(node)).count() < done.reporters.len();
-            match gateways.iter_mut().find(|(gateway, _)| *gateway == done.gateway) {
-                Some((_, is_awaited)) => *is_awaited |= is_short,
-                None => gateways.push((done.gateway, is_short)),
-            }
+            let has_synced = |node| followers.get(node).is_some_and(|it| it.matched >= done.index);
+            self.untold.add(done.gateway, done.reporters.need(has_synced));
         }
-        for (gateway, is_awaited) in gateways {
-            let news = CommitNews::Committed { entry, is_awaited };
-            host.outbox.push(ReplicaOutput::TellGateway(gateway, news));
-        }
+        self.untold.tell((cx, host), is_timer_due, |is_awaited| CommitNews::Committed {
+            entry,
+            is_awaited,
+        });
     }
 
     pub fn validate(&self, log: &Log) {
@@ -299,9 +303,9 @@ impl Shortcuts {
         self.sealed.range(from..).take_while(|it| it.index == index).any(|it| it.gateway == gateway)
     }
 
-    fn add(&mut self, index: LogIndex, gateway: NodeId, reporters: Pair) {
+    fn add(&mut self, index: LogIndex, gateway: NodeId, pair: Pair) {
         let place = self.sealed.partition_point(|it| it.index <= index);
-        self.sealed.insert(place, Shortcut { index, gateway, reporters, asked: SmallVec::new() });
+        self.sealed.insert(place, Shortcut { index, gateway, reporters: Reporters::new(pair) });
     }
 }
 

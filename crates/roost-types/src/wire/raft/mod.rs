@@ -82,6 +82,8 @@ pub struct SenderInfo {
     pub sent: Instant,
     /// A moment on our own clock, before the message was sent.
     pub sent_after: Option<Instant>,
+    /// When the node had the message, which may be long before a runner has it.
+    pub arrived: Instant,
 }
 
 /// One shard's part of a [`ShardMessage`].
@@ -133,6 +135,15 @@ pub enum Rpc {
     /// Tells a leader that does not serve that three voters have run since the sender saw the shard
     /// serve. From wire version 7 on.
     NothingLost,
+    /// One [`Self::Report`] for each gateway. From wire version 8 on.
+    Reports {
+        index: LogIndex,
+        gateways: Vec<NodeId>,
+    },
+    /// One [`Self::ReportPresence`] for each gateway. From wire version 8 on.
+    ReportPresences {
+        gateways: Vec<NodeId>,
+    },
 }
 
 impl Rpc {
@@ -155,6 +166,7 @@ impl Rpc {
         match self {
             Self::AppendEntries(AppendEntries { kind: AppendKind::Entries { .. }, .. })
             | Self::Report { .. }
+            | Self::Reports { .. }
             | Self::LogTail(_) => Priority::Request,
             Self::AppendEntries(AppendEntries { kind: AppendKind::Copy(..), .. }) => Priority::Bulk,
             _ => Priority::Lease,
