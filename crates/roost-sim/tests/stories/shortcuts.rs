@@ -232,3 +232,34 @@ fn a_leader_syncs_at_once_for_a_write_that_has_no_time_to_spare() {
     assert!(until_reply_leaves < us(2500) + us(900), "{until_reply_leaves:?}");
     sim.finish();
 }
+
+#[test]
+fn two_followers_answer_no_write_until_its_leader_has_synced_it() {
+    let (mut sim, register, owner) = metro_with_register();
+    [owner, sim.node("nyc4"), sim.node("nyc5")].into_iter().for_each(|id| sim.hang_disk(id));
+    let write = sim.begin(sim.node("nyc7"), Ask::new(&register, Call::Put { value: 2 }));
+    sim.run_for(ms(50));
+    assert!(sim.poll(write).is_none(), "only two disks have it");
+    // The leader can now learn of no commit, so only its provisional reply can answer.
+    sim.cut_one_way(&sim.others(&[owner]), &[owner]);
+    sim.revive(owner);
+    sim.run_for(ms(5));
+    assert!(sim.poll(write).flatten().is_some_and(|it| it.answer.is_ok()));
+    sim.finish();
+}
+
+#[test]
+fn a_busy_shard_answers_a_gateway_that_hears_none_of_its_followers() {
+    let (mut sim, register, owner) = metro_with_register();
+    sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
+    let gateway = sim.node("nyc7");
+    for value in 2..200 {
+        sim.begin(gateway, Ask::new(&register, Call::Put { value }));
+        sim.run_for(ms(1));
+    }
+    sim.cut_one_way(&sim.others(&[owner, gateway]), &[gateway]);
+    let write = time_to_put(&mut sim, gateway, &register, 200);
+    let read = time_to_ask(&mut sim, gateway, Ask::new(&register, Call::Get));
+    assert!(write.max(read) < ms(30), "{write:?} and {read:?}");
+    sim.finish();
+}
