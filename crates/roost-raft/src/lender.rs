@@ -112,7 +112,7 @@ impl Shards {
         let is_spare = message.term == loan.term
             && loan.summary.membership.voters.contains(&sender.node)
             && loan.acks.is_spare(sender.node, &message.body);
-        if is_spare && crate::knob("ACKS", 0) == 0 && !loan.summary.needs_every_ack {
+        if is_spare && !loan.summary.needs_every_ack {
             borrower.acks_due.get_or_insert(sender.arrived + LAZY_DELAY);
             borrower.mail.push(RaftMail::Message(sender, message));
         } else {

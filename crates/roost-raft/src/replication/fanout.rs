@@ -119,7 +119,7 @@ impl Fanout {
                 .collect();
         }
         let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
-        ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).take(crate::knob("RACERS", 4) as usize).collect()
+        ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
     }
 
     /// Notes that an entry is about to be appended, and returns when the leader's own copy is

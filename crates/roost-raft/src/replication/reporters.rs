@@ -57,7 +57,7 @@ impl Reporters {
     pub fn need(&self, has_answered: impl Fn(NodeId) -> bool) -> Need {
         if self.asked.iter().filter(|&&node| has_answered(node)).count() < QUORUM - 1 {
             Need::Surely
-        } else if self.was_late || crate::knob("NEWS", 0) == 1 || self.asked.len() < MEMBERS - 1 {
+        } else if self.was_late || self.asked.len() < MEMBERS - 1 {
             Need::Perhaps
         } else {
             Need::Hardly
@@ -105,7 +105,7 @@ pub fn ask_for_reports(
     to_one: impl Fn(NodeId) -> Rpc,
     to_many: impl Fn(Vec<NodeId>) -> Rpc,
 ) {
-    if gateways.len() > 1 && crate::knob("LISTS", 1) == 1 && cx.map.wire_8_in_force() {
+    if gateways.len() > 1 && cx.map.wire_8_in_force() {
         member.send(host, follower, to_many(gateways.to_vec()));
     } else {
         gateways.iter().for_each(|&gateway| member.send(host, follower, to_one(gateway)));

@@ -78,7 +78,6 @@ impl Stream for SmoothBuyers {
     fn next(&mut self, _at: f64, rng: &mut Rng) -> Option<Job> {
         let object = match rng.f64() {
             draw if draw < CREATE_SHARE => return self.create(rng),
-            draw if draw < CREATE_SHARE + roost_core::shard::knob("HOT", 0) as f64 / 100.0 => self.object(rng.u32(0..3)),
             draw if draw < CREATE_SHARE + BUSIEST_SHARE => self.object(rng.u32(BUSIEST)),
             _ => self.object(self.ranking.in_tail(rng)),
         };
