@@ -23,6 +23,10 @@ use crate::{Shards, roster};
 const LOCK_WAIT: Duration = Duration::from_millis(1);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
+/// Parcels share one copy of what is known of the peers for this long, unless a peer gives notice.
+/// The rest of it changes slowly, and a copy costs as much as all else in a parcel.
+const PEERS_COPIED_EVERY: Duration = Duration::from_millis(2);
+
 impl Shards {
     /// Shards that start to serve from now on may be lent to the new runner.
     pub fn add_runner(&mut self) -> (RunnerId, Arc<Mutex<LedShards>>) {
@@ -65,11 +69,14 @@ impl Shards {
     }
 
     /// It must reach the runner no later than any call that the node has had for it so far.
-    pub fn take_parcel(&mut self, runner: RunnerId) -> RaftParcel {
+    pub fn take_parcel(&mut self, now: Instant, runner: RunnerId) -> RaftParcel {
         let Borrower { mail, due, is_wanted, acks_due, .. } = &mut self.runners[runner.0];
         (*is_wanted, *acks_due) = (false, None);
         let (mail, due) = (std::mem::take(mail), std::mem::take(due));
-        RaftParcel { view: self.hub.view, peers: self.hub.peers.clone(), due, mail }
+        self.lent_peers.take_if(|(copied, _)| now - *copied >= PEERS_COPIED_EVERY);
+        let (_, peers) =
+            self.lent_peers.get_or_insert_with(|| (now, Arc::new(self.hub.peers.clone())));
+        RaftParcel { view: self.hub.view, peers: Arc::clone(peers), due, mail }
     }
 
     /// A runner's reports must come in their order.

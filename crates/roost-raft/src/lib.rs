@@ -70,8 +70,8 @@ use roost_types::wire::raft::{
 
 pub use self::health::Unhealthy;
 use self::health::{Health, Replicas};
-use self::host::Hub;
 pub use self::host::{AbandonedWrites, RaftOutputs, ShardEvent};
+use self::host::{Hub, Peers};
 pub use self::joining::Joining;
 use self::leader::Leadership;
 pub use self::leader::{Leader, ReadBarrier, Withheld};
@@ -94,6 +94,8 @@ pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
     loans: BTreeMap<ShardId, Loan>,
     runners: Vec<Borrower>,
+    /// The copy that parcels carry, and when it was made.
+    lent_peers: Option<(Instant, Arc<Peers>)>,
     /// A runner's lock was not to be had, so none is tried again before this.
     try_locks_at: Instant,
     /// What the disk holds of shards that the map lacks. An old map is no fault of the disk, so they
@@ -131,6 +133,7 @@ impl Shards {
             replicas: BTreeMap::new(),
             loans: BTreeMap::new(),
             runners: Vec::new(),
+            lent_peers: None,
             try_locks_at: now,
             unmapped: restored.states,
             void: Vec::new(),
@@ -198,6 +201,7 @@ impl Shards {
         // Noted first, since a leader that has answered a notice must already act on it.
         if matches!(part.body, Rpc::Stop(StopMessage::Leaving)) && self.has_replica(shard) {
             self.hub.peers.on_notice(sender);
+            self.lent_peers = None;
         }
         let Some(part) = self.post(sender, part) else { return };
         let hub = &mut self.hub;

@@ -103,7 +103,7 @@ impl Ports {
         let Port { mail, clock, .. } = &mut self.ports[to.0];
         let room = mail.len();
         let mail = std::mem::replace(mail, Vec::with_capacity(room));
-        Some(Parcel { view: cx.view(clock), raft: shards.take_parcel(to), mail })
+        Some(Parcel { view: cx.view(clock), raft: shards.take_parcel(cx.now.instant, to), mail })
     }
 
     pub fn on_report(&mut self, report: &Report) {

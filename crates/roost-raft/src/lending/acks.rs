@@ -6,7 +6,7 @@
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{AppendReply, FollowerHas, QUORUM, Rpc};
+use roost_types::wire::raft::{FollowerHas, QUORUM, Rpc};
 use smallvec::SmallVec;
 
 /// How far each confirmed voter has synced, and the latest of the leader's messages that it has answered.
@@ -50,7 +50,7 @@ fn reached<T: Ord + Copy>(of_followers: impl Iterator<Item = T>) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use roost_types::wire::raft::{LeaseGrant, PromiseLength};
+    use roost_types::wire::raft::{AppendReply, LeaseGrant, PromiseLength};
 
     use super::*;
 

@@ -1,6 +1,7 @@
 //! The runner's side of a loan: steps the replicas that serve, and hands back those that stop.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use roost_storage::{RecordSeq, Storage};
 use roost_types::Context;
@@ -27,7 +28,7 @@ pub struct LedShards {
     /// Those that have ended here since the last report.
     ended: Vec<(ShardId, Term)>,
     view: HostView,
-    peers: Peers,
+    peers: Arc<Peers>,
     storage: Storage,
     outbox: Vec<ReplicaOutput>,
     events: VecDeque<ShardEvent>,

@@ -1,5 +1,7 @@
 //! What passes between a node and the replicas that it has lent.
 
+use std::sync::Arc;
+
 use roost_storage::RecordSeq;
 use roost_types::ids::{ShardId, Term};
 use roost_types::time::Instant;
@@ -16,7 +18,7 @@ pub struct RunnerId(pub usize);
 /// From the node to a runner.
 pub struct RaftParcel {
     pub(crate) view: HostView,
-    pub(crate) peers: Peers,
+    pub(crate) peers: Arc<Peers>,
     pub(crate) due: DueTimers,
     pub(crate) mail: Vec<RaftMail>,
 }
