@@ -6,14 +6,11 @@
 mod callbacks;
 mod fields;
 mod long_heads;
-mod memory;
-mod prefetch;
 mod session;
 mod streams;
 mod wire;
 
 pub use fields::Fields;
-pub use prefetch::prefetch;
 pub use session::{Reason, Session, Settings};
 pub use streams::{Malformed, StreamId, Streams};
 pub use wire::Wire;

@@ -13,7 +13,6 @@ use std::{fmt, io, slice};
 use libnghttp2_sys::*;
 
 use crate::long_heads::{LongHeads, MAX_HEAD_FRAMES, MAX_STRING_BYTES};
-use crate::memory::Memory;
 use crate::{Fields, PREFACE, StreamId, Streams, callbacks};
 
 const NO_FLAGS: u8 = 0;
@@ -62,8 +61,6 @@ pub struct Session<S> {
     /// After a fatal error the library allows nothing but freeing the session.
     has_failed: bool,
     long_heads: LongHeads,
-    /// It is dropped after `raw` has been freed.
-    memory: Memory,
     streams: PhantomData<fn(&mut S)>,
 }
 
@@ -83,8 +80,7 @@ impl<S: Streams> Session<S> {
         assert!(settings.max_head_bytes as usize <= MAX_STRING_BYTES, "a filler would be accepted");
         let (mut table, mut options, mut raw) = (null_mut(), null_mut(), null_mut());
         let create =
-            if is_server { nghttp2_session_server_new3 } else { nghttp2_session_client_new3 };
-        let memory = Memory::new();
+            if is_server { nghttp2_session_server_new2 } else { nghttp2_session_client_new2 };
         let allocated = |code| assert_eq!(code, 0, "out of memory");
         // SAFETY: each pointer is used only once it is allocated. The session copies what it needs.
         unsafe {
@@ -101,12 +97,12 @@ impl<S: Streams> Session<S> {
             let rate = RESETS_PER_SECOND;
             nghttp2_option_set_stream_reset_rate_limit(options, 2 * rate, rate);
             nghttp2_option_set_glitch_rate_limit(options, 2 * rate, rate);
-            allocated(create(&mut raw, table, null_mut(), options, &mut memory.allocator()));
+            allocated(create(&mut raw, table, null_mut(), options));
             nghttp2_option_del(options);
             nghttp2_session_callbacks_del(table);
         }
         let long_heads = LongHeads::after(if is_server { PREFACE.len() } else { 0 });
-        let mut session = Self { raw, has_failed: false, long_heads, memory, streams: PhantomData };
+        let mut session = Self { raw, has_failed: false, long_heads, streams: PhantomData };
         session.announce(settings, is_server);
         session
     }
@@ -129,11 +125,6 @@ impl<S: Streams> Session<S> {
         self.order(|raw| unsafe {
             nghttp2_session_set_local_window_size(raw, NO_FLAGS, 0, settings.window_bytes)
         });
-    }
-
-    /// For a session that has been quiet, some time before it receives.
-    pub fn prefetch(&mut self) {
-        self.memory.prefetch();
     }
 
     /// Takes in all of `bytes`. A peer that breaks the protocol is sent the reason, and the session then

@@ -28,10 +28,6 @@ impl<Io: AsyncRead + AsyncWrite + Unpin> Wire<Io> {
         Self { socket, encoded: Vec::new(), written_bytes: 0 }
     }
 
-    pub fn socket(&self) -> &Io {
-        &self.socket
-    }
-
     /// Reads once. The end of the socket is an error.
     pub fn poll_receive<S: Streams>(
         &mut self,

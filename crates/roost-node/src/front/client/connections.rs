@@ -16,7 +16,6 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::time::{Instant, Now, Timestamp};
-use roost_http2::prefetch;
 use roost_process::descriptors::Descriptors;
 use tokio::sync::Notify;
 
@@ -249,10 +248,6 @@ impl Open {
 }
 
 impl Place {
-    pub fn prefetch(&self) {
-        prefetch(&*self.0.activity);
-    }
-
     /// Connections are numbered in the order that they came.
     pub fn number(&self) -> u64 {
         self.0.id

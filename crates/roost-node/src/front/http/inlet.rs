@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use roost_http2::{PREFACE, prefetch};
+use roost_http2::PREFACE;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
@@ -95,10 +95,6 @@ impl<R> Inlet<R> {
 
     pub fn source(&mut self) -> &mut Source {
         &mut self.source
-    }
-
-    pub fn prefetch(&self) {
-        prefetch(&*self.source.transport);
     }
 
     /// Reads to the end, past the rule.

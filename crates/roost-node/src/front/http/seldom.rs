@@ -64,10 +64,6 @@ impl<'a> Seldom<'a> {
     pub fn new(future: impl Future<Output = ()> + Send + 'a) -> Self {
         Self(Some(Box::pin(future)), Doze::default())
     }
-
-    pub fn prefetch(&self) {
-        roost_http2::prefetch(&*self.1.signal);
-    }
 }
 
 impl Future for Seldom<'_> {

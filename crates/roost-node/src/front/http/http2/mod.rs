@@ -15,7 +15,7 @@ use std::io;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use roost_http2::{Session, Settings, Wire, prefetch};
+use roost_http2::{Session, Settings, Wire};
 use tokio::task::coop::unconstrained;
 
 use self::open_streams::OpenStreams;
@@ -37,8 +37,6 @@ const STEPS_PER_PASS: usize = 256;
 const STEPS_PER_READ: usize = 16;
 /// A client that leaves more than these unread is not read from either.
 const MAX_QUEUED_FRAMES: usize = 1024;
-/// A connection with no more than these runs so seldom that its state has left the processor's caches.
-const FEW_STREAMS: usize = 2;
 
 /// After `stopping`, it serves only the requests that the client has already sent.
 pub async fn serve(
@@ -51,14 +49,6 @@ pub async fn serve(
     let mut connection = Connection { wire: Wire::new(socket), session, streams };
     // Tokio's budget is for one stream's worth of work. Once spent, it would refuse the write.
     unconstrained(poll_fn(|cx| {
-        if connection.streams.count() <= FEW_STREAMS {
-            // Asked for together, they take about as long to come as one would.
-            prefetch(&connection);
-            stopping.prefetch();
-            connection.wire.socket().prefetch();
-            connection.streams.prefetch();
-            connection.session.prefetch();
-        }
         if stopping.poll_unpin(cx).is_ready() {
             connection.session.give_notice();
             // Its answer comes behind every request that was sent before the notice arrived.

@@ -77,15 +77,6 @@ impl OpenStreams {
         Poll::Pending
     }
 
-    pub fn count(&self) -> usize {
-        self.by_id.len()
-    }
-
-    pub fn prefetch(&self) {
-        self.woken.prefetch();
-        self.place.prefetch();
-    }
-
     fn open(&mut self, id: StreamId, has_body: bool) -> Result<Stream, Reason> {
         let connections = &self.node.clients.connections;
         let admitted = connections.admit_stream(&self.place).ok_or(Reason::CANCEL)?;

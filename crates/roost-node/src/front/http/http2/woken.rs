@@ -50,10 +50,6 @@ impl Woken {
         self.taken.is_empty()
     }
 
-    pub fn prefetch(&self) {
-        roost_http2::prefetch(&*self.shared);
-    }
-
     pub fn shrink(&mut self) {
         self.taken.shrink_to_fit();
     }
