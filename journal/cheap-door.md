@@ -1,7 +1,7 @@
 # A cheap door
 
 **Problem.** Client threads took 80 of a request's 208 µs at full size (dilated). With a connection for each buyer, four of them were full at 100,000 requests/s.
-The aim was twice the roofline: 16 µs with a connection each, and 4 µs in batches. **It is missed.** The one large gain came from waking fewer threads, and not from the work for each request.
+The aim was twice the roofline: 16 µs with a connection each, and 4 µs in batches. **It is missed.** Only a few percent came off a request on a busy thread. The one large gain came from waking fewer threads.
 
 ## The roofline, and where the time goes
 
@@ -40,14 +40,29 @@ A generator in C sent a site's mix to one client thread, and checked only status
 |---|---|---|---|---|
 | Before | 12.9 | 39.4 | 43.3 | 49.5 |
 | 1 and 2, with the conversation in one box | 11.6 | 44.4 | 41.0 | 45.5 |
-| 3. And the session in one block | 11.6 | 45.1 | 39.0 | 44.0 |
-| 4. And all of it fetched at once | 12.2 | 39.0 | 37.8 | 42.6 |
+| 3. And the session in one block (reverted) | 11.6 | 45.1 | 39.0 | 44.0 |
+| 4. And all of it fetched at once (reverted) | 12.2 | 39.0 | 37.8 | 42.6 |
 | That, with no HPACK table for responses (not kept) | 12.0 | 39.2 | 38.8 | 38.0 |
+
+| Xeon on a busier host, 5,000 saturated, the mean of seven runs | Few headers | As a browser |
+|---|---|---|
+| 1 | 41.3 | 51.5 |
+| 1 to 3 | 47.1 | 55.3 |
+| 1 to 4 | 43.4 | 47.8 |
+
+| The same host, before and with 1 to 4 | Before | After |
+|---|---|---|
+| HTTP/2 with TLS and a token, in batches | 15.0 · 15.2 | 12.2 · 12.8 |
+| The same on 5,000 connections, as a browser | 64.0 · 76.1 | 58.3 · 58.4 |
+| WebSocket, in batches | 8.9 · 9.3 | 8.6 · 8.7 |
+| WebSocket, 5,000 connections | 44.7 · 39.5 | 37.8 · 41.1 |
+| HTTP/1.1, 5,000 connections | 41.5 · 51.6 | 45.6 · 44.5 |
 
 1. **Flat headers** gain 6 to 8%. `HeaderMap` and `Uri` are built only for handlers and for hyper. All protocols share one `Head` and one `Response`, so no rule is written twice.
 2. **Quiet waits.** Each poll of a connection locked the list of those who wait for the node's stop. A WebSocket's library cleared 4 KiB at each look for a message. Neither gain could be measured. The inlet replaced three wrappers, and lets a WebSocket drop hyper's buffer.
-3. **One block** gains nothing alone.
-4. **Fetching** then gains about 7% with many connections, which is at the edge of the noise. From a list of a hundred scattered pieces it took 7% of the thread and won only that back, probably because each needed a walk of the page table.
+3. **One block** for each session's small pieces loses by itself, probably because a request's own pieces then come from cold memory too.
+4. **Fetching** the block and the connection's other state at once wins that back. Together they gain 7% with a browser's headers, and nothing without. That does not pay for a heap of our own under a C parser of strangers' bytes, so both were reverted. They are in `0e9dd0d6`.
+   Fetching a hundred scattered pieces from a list (`571b131e`) took 7% of the thread and won only that back.
 
 Responses with no table would be about 60 bytes longer, and the profile leaves at most 3% to gain there.
 
