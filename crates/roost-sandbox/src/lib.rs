@@ -11,6 +11,7 @@ mod source_map;
 mod tasks;
 mod types;
 mod vm;
+mod web;
 pub mod world;
 
 use std::path::{Path, PathBuf};
@@ -106,7 +107,7 @@ impl Sandbox {
         };
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
-        let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS].concat();
+        let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS, web::FUNCTIONS].concat();
         let program = Program::load(&self.engine, functions, &code, source_map);
         globals::pass_lines_to_log();
         let program = Arc::new(program?);

@@ -33,6 +33,13 @@ export interface RequestParts {
   clientAddress: string;
 }
 
+type FormPart = [
+  name: string | undefined,
+  file: string | undefined,
+  type: string | undefined,
+  bytes: Uint8Array,
+];
+
 /** Names something that the host is doing for an effect or a route. */
 export type Operation = number;
 
@@ -67,6 +74,18 @@ interface Host {
   random(): number;
   privateFields(holder: object): [name: string, value: unknown][];
   log(level: string, text: string): void;
+
+  // A node of release 0.4.0 lacks these.
+  verify?(
+    scheme: string,
+    jwk: string,
+    data: Uint8Array,
+    signature: Uint8Array,
+  ): boolean | undefined;
+  signEd25519(seed: Uint8Array, data: Uint8Array): Uint8Array<ArrayBuffer>;
+  publicEd25519(seed: Uint8Array): Uint8Array;
+  zone(name: string, time: number): [name: string, seconds: number, short: string] | undefined;
+  multipart(type: string, body: Uint8Array): FormPart[] | string;
 }
 
 /** Undefined outside the sandbox, where an app can be imported but not run. */

@@ -16,6 +16,22 @@ export function entry(code: string): string {
   return path;
 }
 
+/** The value of an expression in a route, or the name of the error that it throws. */
+export async function evaluate(code: string, imports = ""): Promise<unknown> {
+  await using world = await World.create(
+    entry(`${imports}
+      const run = async () => ${code};
+      const handler = async () => Response.json(await run().catch((error) => error.name));
+      export default r.app({ classes: {}, routes: [r.route({ method: "GET", path: "/" }, handler)] });`),
+  );
+  return await (await world.request("/")).json();
+}
+
+/** Runs the function in the sandbox. It may use nothing from around it but its argument, which is JSON. */
+export function inSandbox<T>(run: (given: T) => unknown, given: T, imports = ""): Promise<unknown> {
+  return evaluate(`(${run})(${JSON.stringify(given)})`, imports);
+}
+
 type Call = (method: string, args?: object) => Promise<unknown>;
 
 /** Loads such an app. The result opens one object of a class, whose methods are called by name. */

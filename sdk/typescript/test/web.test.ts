@@ -3,18 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { World } from "roost-sdk/testing";
-import { entry, objectOf } from "./support.js";
-
-/** The value of an expression in a route, or the name of the error that it throws. */
-async function evaluate(code: string): Promise<unknown> {
-  await using world = await World.create(
-    entry(`
-      const run = async () => ${code};
-      const handler = async () => Response.json(await run().catch((error) => error.name));
-      export default r.app({ classes: {}, routes: [r.route({ method: "GET", path: "/" }, handler)] });`),
-  );
-  return await (await world.request("/")).json();
-}
+import { entry, evaluate, objectOf } from "./support.js";
 
 const post = 'new Request("http://a.test", { method: "POST", body: "order" })';
 const view = "new DataView(new Uint8Array([65, 66, 67]).buffer, 1)";
@@ -30,7 +19,14 @@ const cases: [string, unknown][] = [
   [`new Uint8Array(await crypto.subtle.digest("SHA-1", ${view}))[0]`, 167],
   [`structuredClone(${view}).getUint8(0)`, 66],
   ['(12).toLocaleString("en", { style: "currency", currency: "USD" })', "RangeError"],
-  ['new Date(0).toLocaleTimeString(undefined, { timeZone: "Asia/Tokyo" })', "RangeError"],
+  ['new Date(0).toLocaleTimeString(undefined, { timeZone: "Asia/Tokyo" })', "9:00:00 AM"],
+  ['new Date(0).toLocaleTimeString("ja", { timeZone: "Asia/Tokyo" })', "RangeError"],
+  ['new Date(0).toLocaleString("en", { timeZone: "Asia/Atlantis" })', "RangeError"],
+  ['new Date(0).toLocaleString("en", { timeZoneName: "long" })', "RangeError"],
+  ['new Date(0).toLocaleString("en", { year: "numeric", day: "numeric" })', "RangeError"],
+  ["Intl.DateTimeFormat().resolvedOptions().timeZone", "UTC"],
+  ['AbortSignal.any([new AbortController().signal, AbortSignal.abort("late")]).reason', "late"],
+  ['new Response("a=1").formData()', "TypeError"],
   ['"A10".localeCompare("A9", undefined, { numeric: true })', "RangeError"],
   ['"I".toLocaleLowerCase("tr")', "RangeError"],
   [

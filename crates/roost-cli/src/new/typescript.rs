@@ -30,7 +30,8 @@ static CLIENT: Package = Package {
     source: include_dir!("$CARGO_MANIFEST_DIR/../../clients/typescript/src"),
 };
 
-const COUNTER: [(&str, &str); 4] = [
+const COUNTER: [(&str, &str); 5] = [
+    ("src/tsconfig.json", include_str!("typescript/src/tsconfig.json")),
     ("tsconfig.json", include_str!("typescript/tsconfig.json")),
     ("src/app.ts", include_str!("typescript/src/app.ts")),
     ("src/counter.ts", include_str!("typescript/src/counter.ts")),

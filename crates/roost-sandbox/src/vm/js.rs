@@ -144,6 +144,11 @@ impl<'a> Js<'a> {
         self.store.data_mut().budget.count_step()
     }
 
+    /// Before a piece of the host's work that takes far longer than the pass of a loop.
+    pub fn enforce_budget(&mut self) -> Result<()> {
+        self.store.data_mut().budget.enforce()
+    }
+
     /// The names under which this run has been given a null as undefined.
     pub fn names_of_nulls(&mut self) -> &mut BTreeSet<Atom> {
         &mut self.store.data_mut().notes.names_of_nulls

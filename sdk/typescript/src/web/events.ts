@@ -47,6 +47,21 @@ export class AbortSignal extends EventTarget {
   reason: unknown;
   onabort: ((event: Event) => void) | null = null;
 
+  static abort(reason?: unknown): AbortSignal {
+    const controller = new AbortController();
+    controller.abort(reason);
+    return controller.signal;
+  }
+
+  static any(signals: Iterable<AbortSignal>): AbortSignal {
+    const controller = new AbortController();
+    for (const signal of signals) {
+      if (signal.aborted) controller.abort(signal.reason);
+      else signal.addEventListener("abort", () => controller.abort(signal.reason));
+    }
+    return controller.signal;
+  }
+
   static timeout(milliseconds: number): AbortSignal {
     const controller = new AbortController();
     const abort = () => controller.abort(new DOMException("the time ran out", "TimeoutError"));

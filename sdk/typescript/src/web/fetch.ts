@@ -1,25 +1,29 @@
-// `fetch`, `Request` and `Response`, with whole bodies: there are no streams, blobs or multipart forms.
+// `fetch`, `Request` and `Response`, with whole bodies: there are no streams.
 // The host makes each request, and decides where one may go. It also adds the property `body`, in
 // `crates/roost-sandbox/src/tasks/body.js`.
 
 import { host } from "../host.js";
+import { view } from "./bytes.js";
+import { Blob, bytesOf, FormData, readForm, writeForm } from "./forms.js";
 import { cancel, completion } from "./operations.js";
 
-type BodyInit = string | URLSearchParams | ArrayBuffer | ArrayBufferView | null | undefined;
+type Content = string | URLSearchParams | Blob | ArrayBuffer | ArrayBufferView | null | undefined;
+export type BodyInit = Content | FormData;
 
 /** Text as it is, or a copy of other bytes. */
-function contentOf(body: BodyInit): string | Uint8Array {
+function contentOf(body: Content): string | Uint8Array {
   if (typeof body === "string") return body;
   if (body === null || body === undefined) return NO_BYTES;
   if (body instanceof URLSearchParams) return body.toString();
-  if (body instanceof ArrayBuffer) return new Uint8Array(body).slice();
-  if (!ArrayBuffer.isView(body)) throw new TypeError("a body is text, bytes or URLSearchParams");
-  return new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice();
+  if (body instanceof Blob) return bytesOf(body).slice();
+  if (body instanceof ArrayBuffer || ArrayBuffer.isView(body)) return view(body).slice();
+  throw new TypeError("a body is text, bytes, a Blob, FormData or URLSearchParams");
 }
 
-function typeOf(body: BodyInit): string | undefined {
+function typeOf(body: Content): string | undefined {
   if (typeof body === "string") return "text/plain;charset=UTF-8";
   if (body instanceof URLSearchParams) return "application/x-www-form-urlencoded;charset=UTF-8";
+  if (body instanceof Blob) return body.type;
 }
 
 const NO_BYTES = new Uint8Array();
@@ -35,6 +39,8 @@ class Body {
   #content: string | Uint8Array;
   #type: string | undefined;
   #headers: Headers | undefined;
+  /** The bytes, whole. It is null if there are none. */
+  declare readonly body: Uint8Array<ArrayBuffer> | null;
 
   static {
     outgoing = (body) => {
@@ -43,9 +49,10 @@ class Body {
     };
   }
 
-  constructor(body: BodyInit, headers: HeadersInit | undefined, type = typeOf(body)) {
+  constructor(given: BodyInit, headers: HeadersInit | undefined, type?: string) {
+    const body = typeof given === "object" && given instanceof FormData ? writeForm(given) : given;
     this.#content = contentOf(body);
-    this.#type = type;
+    this.#type = type ?? typeOf(body);
     if (headers !== undefined) this.#setHeaders(headers);
     if (this.#content === NO_BYTES) {
       Object.defineProperty(this, content, { value: NO_BYTES, configurable: true });
@@ -68,7 +75,7 @@ class Body {
     return this.#content;
   }
 
-  async bytes(): Promise<Uint8Array> {
+  async bytes(): Promise<Uint8Array<ArrayBuffer>> {
     return this[content].slice();
   }
 
@@ -80,12 +87,21 @@ class Body {
     return new TextDecoder().decode(this[content]);
   }
 
-  async json(): Promise<unknown> {
+  // biome-ignore lint/suspicious/noExplicitAny: as in the standard's types
+  async json(): Promise<any> {
     return JSON.parse(await this.text());
+  }
+
+  async blob(): Promise<Blob> {
+    return new Blob([this[content]], { type: this.headers.get("content-type") ?? "" });
+  }
+
+  async formData(): Promise<FormData> {
+    return readForm(this.headers.get("content-type") ?? "", this[content]);
   }
 }
 
-interface RequestInit {
+export interface RequestInit {
   method?: string;
   headers?: HeadersInit;
   body?: BodyInit;
@@ -115,7 +131,7 @@ export class Request extends Body {
   }
 }
 
-interface ResponseInit {
+export interface ResponseInit {
   status?: number;
   statusText?: string;
   headers?: HeadersInit;
