@@ -107,7 +107,8 @@ impl Sandbox {
         };
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
-        let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS, web::FUNCTIONS].concat();
+        let functions =
+            [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS, web::FUNCTIONS].concat();
         let program = Program::load(&self.engine, functions, &code, source_map);
         globals::pass_lines_to_log();
         let program = Arc::new(program?);

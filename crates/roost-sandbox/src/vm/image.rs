@@ -13,6 +13,7 @@ use wasmtime::{Result, ensure};
 use super::budget::Budget;
 use super::instance::Instance;
 use super::js::Roots;
+use super::memory::Line;
 use super::{Clock, Engine, Fault, HostFunction, Js, Notes};
 
 const MAX_IMAGE_BYTES: usize = 64 << 20;
@@ -42,9 +43,7 @@ pub struct Run {
 #[derive(Default)]
 pub struct Suspended {
     memory_bytes: usize,
-    parts: Vec<Range<usize>>,
-    /// Those of all the parts, end to end.
-    contents: Vec<u8>,
+    lines: Vec<Line>,
     notes: Notes,
 }
 
@@ -97,11 +96,11 @@ impl Image {
         let mut instance = self.take_instance(run)?;
         state.apply(&mut instance)?;
         let ended = instance.attempt(work);
-        state.parts = instance.memory.take_written(&mut instance.store);
+        let mut written = instance.memory.take_written(&mut instance.store);
         if matches!(ended, Ok(None)) {
-            state.save(&mut instance);
+            state.save(&mut instance, &self.memory, &std::mem::take(&mut written));
         }
-        self.put_back(instance, &state.parts);
+        self.put_back(instance, &written);
         ended
     }
 
@@ -164,23 +163,25 @@ fn prepare_heap(js: &mut Js) -> Result<()> {
 }
 
 impl Suspended {
-    fn save(&mut self, Instance { store, memory, .. }: &mut Instance) {
-        let all = memory.all(store);
-        self.contents.clear();
-        self.contents.reserve_exact(self.parts.iter().map(Range::len).sum());
-        self.parts.iter().for_each(|part| self.contents.extend_from_slice(&all[part.clone()]));
-        self.memory_bytes = all.len();
+    /// It restores the instance as it goes.
+    fn save(&mut self, instance: &mut Instance, image: &[u8], written: &[Range<usize>]) {
+        // No call is under way, so nothing on the stack will be read.
+        let stack = instance.stack();
+        let Instance { store, memory, .. } = instance;
+        self.lines.clear();
+        memory.take_changes(store, image, written, |at, contents| {
+            if at < stack.start || at + contents.len() > stack.end {
+                self.lines.push((at as u32, *contents));
+            }
+        });
+        self.memory_bytes = memory.all(store).len();
         self.notes = std::mem::take(&mut store.data_mut().notes);
     }
 
     fn apply(&mut self, Instance { store, memory, .. }: &mut Instance) -> Result<()> {
         store.data_mut().notes = std::mem::take(&mut self.notes);
         memory.grow_to(store, self.memory_bytes)?;
-        let mut rest = &self.contents[..];
-        for part in &self.parts {
-            let contents = rest.split_off(..part.len()).expect("each part has its contents");
-            memory.rewrite(store, part.start, contents);
-        }
+        memory.rewrite(store, &self.lines);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! One instance of the engine, with its memory.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -138,6 +139,12 @@ impl Instance {
         self.memory.refuel(&mut self.store);
         let ended = work(&mut self.js());
         ended.map_err(|error| self.describe(&error))
+    }
+
+    /// The part of the memory that holds the engine's frames.
+    pub fn stack(&self) -> Range<usize> {
+        let top = self.stack_top.unwrap_i32() as usize;
+        top - STACK_BYTES as usize..top
     }
 
     /// Code that is stopped leaves its frames on the stack.

@@ -12,6 +12,11 @@ const FUEL: i32 = 30_000;
 /// Nearly all cards are clean, so they are tested this many at a time.
 const CARDS_AT_ONCE: usize = 64;
 
+const LINE_BYTES: usize = 64;
+
+/// An address, and what it holds.
+pub type Line = (u32, [u8; LINE_BYTES]);
+
 const OUT_OF_BOUNDS: &str = "the engine gave an address outside its memory";
 
 /// The host writes only through this, so that its writes are marked as the engine's are.
@@ -79,11 +84,34 @@ impl Memory {
         written
     }
 
-    /// Puts back a part that [`Self::take_written`] gave, and marks just the cards that it came from.
-    pub fn rewrite(self, store: &mut impl AsContextMut, at: usize, contents: &[u8]) {
-        let cards = &mut self.ledger.data_mut(&mut *store)[CARDS_OFFSET + at / CARD_BYTES..];
-        cards[..contents.len() / CARD_BYTES].fill(1);
-        self.heap.data_mut(store)[at..][..contents.len()].copy_from_slice(contents);
+    /// As [`Self::copy_from`], and gives each line that differed. Most that a run writes does not, since it
+    /// has only counted a reference up and down.
+    pub fn take_changes(
+        self,
+        store: &mut impl AsContextMut,
+        image: &[u8],
+        written: &[Range<usize>],
+        mut changed: impl FnMut(usize, &[u8; LINE_BYTES]),
+    ) {
+        let (heap, image) = (self.heap.data_mut(store).as_chunks_mut().0, image.as_chunks().0);
+        for nth in written.iter().flat_map(|it| it.start / LINE_BYTES..it.end.div_ceil(LINE_BYTES))
+        {
+            // Memory that has been added was zero.
+            let (is, was) = (&mut heap[nth], image.get(nth).unwrap_or(&[0; LINE_BYTES]));
+            // With no early exit, the fold is vectorised.
+            if is.iter().zip(was).fold(0, |any, (is, was)| any | (is ^ was)) != 0 {
+                changed(nth * LINE_BYTES, is);
+                *is = *was;
+            }
+        }
+    }
+
+    /// Puts back lines that [`Self::take_changes`] gave.
+    pub fn rewrite(self, store: &mut impl AsContextMut, lines: &[Line]) {
+        let cards = &mut self.ledger.data_mut(&mut *store)[CARDS_OFFSET..];
+        lines.iter().for_each(|&(at, _)| cards[at as usize / CARD_BYTES] = 1);
+        let heap = self.heap.data_mut(store).as_chunks_mut().0;
+        lines.iter().for_each(|&(at, contents)| heap[at as usize / LINE_BYTES] = contents);
     }
 
     /// Copies parts of `image` to the same places in the memory, and leaves them unmarked.
