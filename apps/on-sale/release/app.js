@@ -82,6 +82,21 @@ ${value.stack}`;
     aborted = false;
     reason;
     onabort = null;
+    static abort(reason) {
+      const controller = new AbortController2();
+      controller.abort(reason);
+      return controller.signal;
+    }
+    static any(signals) {
+      const controller = new AbortController2();
+      for (const signal of signals) {
+        if (signal.aborted)
+          controller.abort(signal.reason);
+        else
+          signal.addEventListener("abort", () => controller.abort(signal.reason));
+      }
+      return controller.signal;
+    }
     static timeout(milliseconds) {
       const controller = new AbortController2();
       const abort = () => controller.abort(new DOMException("the time ran out", "TimeoutError"));
@@ -105,13 +120,171 @@ ${value.stack}`;
     }
   };
 
+  // roost-sdk/dist/src/web/bytes.js
+  function view(source) {
+    if (source instanceof ArrayBuffer)
+      return new Uint8Array(source);
+    if (!ArrayBuffer.isView(source))
+      throw new TypeError("bytes are an ArrayBuffer or a view of one");
+    return new Uint8Array(source.buffer, source.byteOffset, source.byteLength);
+  }
+  function join(parts) {
+    const whole = new Uint8Array(parts.reduce((sum, part2) => sum + part2.length, 0));
+    let at = 0;
+    for (const part2 of parts) {
+      whole.set(part2, at);
+      at += part2.length;
+    }
+    return whole;
+  }
+
+  // roost-sdk/dist/src/web/forms.js
+  var bytesOf;
+  function encode(part2) {
+    if (part2 instanceof Blob)
+      return bytesOf(part2);
+    const isBytes = part2 instanceof ArrayBuffer || ArrayBuffer.isView(part2);
+    return isBytes ? view(part2) : new TextEncoder().encode(String(part2));
+  }
+  var Blob = class _Blob {
+    #bytes;
+    size;
+    type;
+    static {
+      bytesOf = (blob) => blob.#bytes;
+    }
+    constructor(parts = [], { type = "" } = {}) {
+      this.#bytes = join(Array.from(parts, encode));
+      this.size = this.#bytes.length;
+      this.type = /^[ -~]*$/.test(type) ? type.toLowerCase() : "";
+    }
+    slice(start, end, type) {
+      return new _Blob([this.#bytes.subarray(start, end)], { type });
+    }
+    async bytes() {
+      return this.#bytes.slice();
+    }
+    async arrayBuffer() {
+      return this.#bytes.slice().buffer;
+    }
+    async text() {
+      return new TextDecoder().decode(this.#bytes);
+    }
+  };
+  var File = class extends Blob {
+    name;
+    lastModified;
+    constructor(parts, name, options = {}) {
+      super(parts, options);
+      this.name = name;
+      this.lastModified = options.lastModified ?? Date.now();
+    }
+  };
+  function entry(name, value, fileName) {
+    if (!(value instanceof Blob))
+      return [String(name), String(value)];
+    if (value instanceof File && fileName === void 0)
+      return [String(name), value];
+    return [String(name), new File([value], fileName ?? "blob", value)];
+  }
+  var FormData = class {
+    #entries = [];
+    append(name, value, fileName) {
+      this.#entries.push(entry(name, value, fileName));
+    }
+    set(name, value, fileName) {
+      const first = this.#entries.findIndex(([it]) => it === String(name));
+      this.delete(name);
+      this.#entries.splice(first < 0 ? Infinity : first, 0, entry(name, value, fileName));
+    }
+    delete(name) {
+      this.#entries = this.#entries.filter(([it]) => it !== String(name));
+    }
+    get(name) {
+      return this.getAll(name)[0] ?? null;
+    }
+    getAll(name) {
+      return this.#entries.filter(([it]) => it === String(name)).map(([, value]) => value);
+    }
+    has(name) {
+      return this.get(name) !== null;
+    }
+    forEach(visit, self) {
+      for (const [name, value] of this)
+        visit.call(self, value, name, this);
+    }
+    entries() {
+      return this.#entries.map((it) => [...it]).values();
+    }
+    keys() {
+      return this.#entries.map(([name]) => name).values();
+    }
+    values() {
+      return this.#entries.map(([, value]) => value).values();
+    }
+    [Symbol.iterator]() {
+      return this.entries();
+    }
+  };
+  for (const [value, { prototype }] of Object.entries({ Blob, File, FormData })) {
+    Object.defineProperty(prototype, Symbol.toStringTag, { value, configurable: true });
+  }
+  var withCrLf = (text) => text.replace(/\r\n|\r|\n/g, "\r\n");
+  var quote = (text) => `"${text.replace(/["\r\n]/g, encodeURIComponent)}"`;
+  var unquote = (text) => text.replace(/%(22|0D|0A)/g, decodeURIComponent);
+  function writeForm(form) {
+    const boundary = `roost-${crypto.randomUUID()}`;
+    const parts = [...form].flatMap(([name, value]) => {
+      const head = `--${boundary}\r
+Content-Disposition: form-data; name=${quote(withCrLf(name))}`;
+      if (typeof value === "string")
+        return [`${head}\r
+\r
+${withCrLf(value)}\r
+`];
+      const type2 = value.type || "application/octet-stream";
+      return [
+        `${head}; filename=${quote(value.name)}\r
+Content-Type: ${type2}\r
+\r
+`,
+        value,
+        "\r\n"
+      ];
+    });
+    const type = `multipart/form-data; boundary=${boundary}`;
+    return new Blob([...parts, `--${boundary}--\r
+`], { type });
+  }
+  function readForm(type, body) {
+    const form = new FormData();
+    const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+    if (/^application\/x-www-form-urlencoded\s*(;|$)/i.test(type)) {
+      for (const pair of new URLSearchParams(`&${decoder.decode(body)}`))
+        form.append(...pair);
+      return form;
+    }
+    const parts = host.multipart(type, body);
+    if (typeof parts === "string")
+      throw new TypeError(`the body is not a form: ${parts}`);
+    for (const [name, file, kind = "text/plain", bytes] of parts) {
+      if (name === void 0)
+        throw new TypeError("a part of the form has no name");
+      if (file === void 0)
+        form.append(unquote(name), decoder.decode(bytes));
+      else
+        form.append(unquote(name), new File([bytes], unquote(file), { type: kind }));
+    }
+    return form;
+  }
+
   // roost-sdk/dist/src/web/operations.js
   var waiting = /* @__PURE__ */ new Map();
   function onCompletion(operation, listener) {
     waiting.set(operation, listener);
   }
   function completion(operation) {
-    return new Promise((resolve) => onCompletion(operation, (...all) => resolve(all)));
+    return new Promise((resolve2) => onCompletion(operation, (...all) => resolve2(all)));
   }
   function cancel(operation) {
     if (waiting.delete(operation))
@@ -130,17 +303,19 @@ ${value.stack}`;
       return NO_BYTES;
     if (body instanceof URLSearchParams)
       return body.toString();
-    if (body instanceof ArrayBuffer)
-      return new Uint8Array(body).slice();
-    if (!ArrayBuffer.isView(body))
-      throw new TypeError("a body is text, bytes or URLSearchParams");
-    return new Uint8Array(body.buffer, body.byteOffset, body.byteLength).slice();
+    if (body instanceof Blob)
+      return bytesOf(body).slice();
+    if (body instanceof ArrayBuffer || ArrayBuffer.isView(body))
+      return view(body).slice();
+    throw new TypeError("a body is text, bytes, a Blob, FormData or URLSearchParams");
   }
   function typeOf(body) {
     if (typeof body === "string")
       return "text/plain;charset=UTF-8";
     if (body instanceof URLSearchParams)
       return "application/x-www-form-urlencoded;charset=UTF-8";
+    if (body instanceof Blob)
+      return body.type;
   }
   var NO_BYTES = new Uint8Array();
   var content = /* @__PURE__ */ Symbol();
@@ -150,15 +325,16 @@ ${value.stack}`;
     #type;
     #headers;
     static {
-      outgoing = (body) => {
+      outgoing = (body, status) => {
         if (body.#headers)
-          return [body.#content, [...body.#headers].flat()];
-        return [body.#content, body.#type ? ["content-type", body.#type] : []];
+          return [status, body.#content, [...body.#headers].flat()];
+        return [status, body.#content, body.#type ? ["content-type", body.#type] : []];
       };
     }
-    constructor(body, headers, type = typeOf(body)) {
+    constructor(given2, headers, type) {
+      const body = typeof given2 === "object" && given2 instanceof FormData ? writeForm(given2) : given2;
       this.#content = contentOf(body);
-      this.#type = type;
+      this.#type = type ?? typeOf(body);
       if (headers !== void 0)
         this.#setHeaders(headers);
       if (this.#content === NO_BYTES) {
@@ -189,8 +365,15 @@ ${value.stack}`;
     async text() {
       return new TextDecoder().decode(this[content]);
     }
+    // biome-ignore lint/suspicious/noExplicitAny: as in the standard's types
     async json() {
       return JSON.parse(await this.text());
+    }
+    async blob() {
+      return new Blob([this[content]], { type: this.headers.get("content-type") ?? "" });
+    }
+    async formData() {
+      return readForm(this.headers.get("content-type") ?? "", this[content]);
     }
   };
   var Request = class _Request extends Body {
@@ -239,7 +422,7 @@ ${value.stack}`;
   };
   var REDIRECTS = [301, 302, 303, 307, 308];
   function fetch2(input, init) {
-    return new Promise((resolve, reject) => {
+    return new Promise((resolve2, reject) => {
       const request2 = new Request(input, init);
       const { method, url, headers, signal } = request2;
       signal.throwIfAborted();
@@ -257,30 +440,370 @@ ${value.stack}`;
         }
         return response;
       };
-      completion(operation).then(respond2).then(resolve, reject);
+      completion(operation).then(respond2).then(resolve2, reject);
     });
   }
 
+  // roost-sdk/dist/src/web/dates.js
+  var NUMBERS = ["numeric", "2-digit"];
+  var WORDS = ["long", "short", "narrow"];
+  var SUPPORTED = {
+    localeMatcher: ["lookup", "best fit"],
+    formatMatcher: ["best fit"],
+    calendar: ["gregory"],
+    numberingSystem: ["latn"],
+    hourCycle: ["h11", "h12", "h23", "h24"],
+    weekday: WORDS,
+    era: WORDS,
+    year: NUMBERS,
+    month: [...NUMBERS, ...WORDS],
+    day: NUMBERS,
+    dayPeriod: [],
+    hour: NUMBERS,
+    minute: NUMBERS,
+    second: NUMBERS,
+    fractionalSecondDigits: [1, 2, 3],
+    timeZoneName: ["short", "shortOffset", "longOffset"],
+    dateStyle: ["full", "long", "medium", "short"],
+    timeStyle: ["long", "medium", "short"]
+  };
+  var DATE = { year: "numeric", month: "numeric", day: "numeric" };
+  var TIME = { hour: "numeric", minute: "2-digit", second: "2-digit" };
+  var DATE_STYLES = {
+    full: { ...DATE, weekday: "long", month: "long" },
+    long: { ...DATE, month: "long" },
+    medium: { ...DATE, month: "short" },
+    short: { ...DATE, year: "2-digit" }
+  };
+  var TIME_STYLES = {
+    long: { ...TIME, timeZoneName: "short" },
+    medium: TIME,
+    short: { hour: "numeric", minute: "2-digit" }
+  };
+  var DATE_FIELDS = ["weekday", "year", "month", "day"];
+  var TIME_FIELDS = ["hour", "minute", "second", "fractionalSecondDigits"];
+  var LAYOUTS = {
+    "": [""],
+    weekday: ["weekday"],
+    year: ["year"],
+    month: ["month"],
+    day: ["day"],
+    "year month": ["month/year", "month year"],
+    "month day": ["month/day", "month day"],
+    "year month day": ["month/day/year", "month day, year"],
+    "weekday month day": ["weekday, month/day", "weekday, month day"],
+    "weekday year month day": ["weekday, month/day/year", "weekday, month day, year"],
+    hour: ["hour"],
+    "hour minute": ["hour:minute"],
+    "hour minute second": ["hour:minute:second"],
+    "hour minute second fractionalSecondDigits": ["hour:minute:second.fractionalSecond"]
+  };
+  var WEEKDAYS = "Sunday Monday Tuesday Wednesday Thursday Friday Saturday".split(" ");
+  var MONTHS = "January February March April May June July August September October November December".split(" ");
+  var SHORT_NAMES = {
+    ...{ AST: -4, EST: -5, CST: -6, MST: -7, PST: -8, AKST: -9, HST: -10, UTC: 0 },
+    ...{ ADT: -3, EDT: -4, CDT: -5, MDT: -6, PDT: -7, AKDT: -8, HDT: -9 }
+  };
+  var isEnglish = (locale) => /^en(-us)?$/i.test(String(locale));
+  var unsupported = (what) => new RangeError(`\`Intl.DateTimeFormat\` lacks ${what} here`);
+  var pad = (number, digits = 2) => String(number).padStart(digits, "0");
+  function zoneAt(name, time) {
+    const zone = name === "UTC" ? ["UTC", 0, "UTC"] : host.zone(name, time);
+    if (!zone)
+      throw new RangeError(`there is no time zone \`${name}\``);
+    return zone;
+  }
+  function nameZone(style, seconds, short) {
+    if (style === "short" && SHORT_NAMES[short] === seconds / 3600)
+      return short;
+    if (seconds === 0)
+      return "GMT";
+    const [size, isLong] = [Math.abs(seconds), style === "longOffset"];
+    const hours = pad(Math.floor(size / 3600), isLong ? 2 : 1);
+    const minutes = isLong || size % 3600 ? `:${pad(Math.floor(size / 60) % 60)}` : "";
+    return `GMT${seconds < 0 ? "-" : "+"}${hours}${minutes}${size % 60 ? `:${pad(size % 60)}` : ""}`;
+  }
+  function resolve(given2, wanted) {
+    let options = {};
+    for (const [name, values] of Object.entries(SUPPORTED)) {
+      const value = Reflect.get(given2, name);
+      if (value === void 0)
+        continue;
+      if (!values.includes(value))
+        throw unsupported(`\`${name}: ${value}\``);
+      Reflect.set(options, name, value);
+    }
+    const has = (fields) => fields.some((it) => options[it]);
+    const { dateStyle = "", timeStyle = "" } = options;
+    if (dateStyle || timeStyle) {
+      const isUnwanted = wanted === "date" ? timeStyle : wanted === "time" && dateStyle;
+      if (isUnwanted || has([...DATE_FIELDS, ...TIME_FIELDS, "era", "timeZoneName"])) {
+        throw new TypeError("a style cannot be used with these options");
+      }
+      options = { ...options, ...DATE_STYLES[dateStyle], ...TIME_STYLES[timeStyle] };
+    } else if (wanted === "date" || wanted === "time") {
+      const [fields, defaults] = wanted === "date" ? [DATE_FIELDS, DATE] : [TIME_FIELDS, TIME];
+      if (!has(fields))
+        options = { ...options, ...defaults };
+    } else if (!has([...DATE_FIELDS, ...TIME_FIELDS])) {
+      options = { ...options, ...DATE, ...wanted && TIME };
+    }
+    const { hour12 } = given2;
+    const hourCycle = hour12 === void 0 ? options.hourCycle ?? "h12" : hour12 ? "h12" : "h23";
+    const timeZone = zoneAt(String(given2.timeZone ?? "UTC"), 0)[0];
+    return { ...options, timeZone, ...options.hour && { hourCycle, hour12: hourCycle < "h2" } };
+  }
+  function layoutOf(options) {
+    const { era, year, month = "numeric", hour12, timeZoneName } = options;
+    const lay = (all) => {
+      const fields = all.filter((it) => options[it]).join(" ");
+      const layouts = LAYOUTS[fields];
+      if (!layouts || era && !year)
+        throw unsupported("this set of fields");
+      return WORDS.includes(month) && layouts[1] || layouts[0];
+    };
+    const date = `${lay(DATE_FIELDS)}${era ? " era" : ""}`;
+    const time = [lay(TIME_FIELDS), hour12 && "dayPeriod", timeZoneName && "timeZoneName"];
+    const between = month === "long" ? " ~ " : date === "weekday" && options.hour ? " " : ", ";
+    const whole = [date, time.filter(Boolean).join(" ")].filter(Boolean).join(between);
+    return whole.split(/\b/).map((it) => it.replace("~", "at"));
+  }
+  var DateTimeFormat = class {
+    #locale;
+    #options;
+    #layout;
+    constructor(locales, options = {}, wanted) {
+      const [locale = "en-US"] = [locales].flat();
+      if (!isEnglish(locale))
+        throw unsupported(`the locale \`${locale}\`, or any but \`en-US\`,`);
+      this.#locale = locale.length === 2 ? "en" : "en-US";
+      this.#options = resolve(options, wanted);
+      this.#layout = layoutOf(this.#options);
+    }
+    static supportedLocalesOf(locales = []) {
+      return [locales].flat().filter(isEnglish);
+    }
+    resolvedOptions() {
+      return { locale: this.#locale, calendar: "gregory", numberingSystem: "latn", ...this.#options };
+    }
+    format = (date) => this.formatToParts(date).map((part2) => part2.value).join("");
+    formatToParts(date = Date.now()) {
+      const options = this.#options;
+      const time = new Date(Number(date)).getTime();
+      const [, seconds, short] = zoneAt(options.timeZone ?? "UTC", time);
+      const local = new Date(time + 1e3 * seconds);
+      if (Number.isNaN(local.getTime()))
+        throw new RangeError("the time is not valid");
+      const number = (style, value) => style === "2-digit" ? pad(value % 100) : String(value);
+      const word = (style, value = "") => style === "long" ? value : value.slice(0, style === "short" ? 3 : 1);
+      const [year, month, hours] = [local.getUTCFullYear(), local.getUTCMonth(), local.getUTCHours()];
+      const hour = { h11: hours % 12, h12: hours % 12 || 12, h23: hours, h24: hours || 24 };
+      const eras = year > 0 ? ["Anno Domini", "AD", "A"] : ["Before Christ", "BC", "B"];
+      const values = {
+        weekday: word(options.weekday, WEEKDAYS[local.getUTCDay()]),
+        era: eras[WORDS.indexOf(options.era ?? "")],
+        year: number(options.year, year > 0 ? year : 1 - year),
+        month: WORDS.includes(options.month ?? "") ? word(options.month, MONTHS[month]) : number(options.month, month + 1),
+        day: number(options.day, local.getUTCDate()),
+        hour: number(options.hour12 ? options.hour : "2-digit", hour[options.hourCycle ?? "h12"]),
+        minute: pad(local.getUTCMinutes()),
+        second: pad(local.getUTCSeconds()),
+        fractionalSecond: pad(local.getUTCMilliseconds(), 3).slice(0, options.fractionalSecondDigits),
+        dayPeriod: hours < 12 ? "AM" : "PM",
+        timeZoneName: nameZone(options.timeZoneName, seconds, short)
+      };
+      return this.#layout.map((it) => ({
+        type: it in values ? it : "literal",
+        value: values[it] ?? it
+      }));
+    }
+  };
+
   // roost-sdk/dist/src/web/locale.js
+  var intl = {
+    // It may be called without `new`.
+    DateTimeFormat: new Proxy(DateTimeFormat, {
+      apply: (_, __, given2) => new DateTimeFormat(...given2)
+    })
+  };
+  function replace(prototype, name, value) {
+    Object.defineProperty(prototype, name, { value, writable: true, configurable: true });
+  }
   function guard(prototype, name, isSupported) {
     const method = Reflect.get(prototype, name);
     function guarded(...given2) {
       if (isSupported(given2))
         return method.apply(this, given2);
-      throw new RangeError(`there is no \`Intl\`, so \`${name}\` takes no locale or options`);
+      throw new RangeError(`\`Intl\` has only dates here, so \`${name}\` takes no locale or options`);
     }
-    Object.defineProperty(prototype, name, { value: guarded, writable: true, configurable: true });
+    replace(prototype, name, guarded);
   }
   var areLeftOut = (given2) => given2.every((it) => it === void 0);
-  for (const { prototype } of [Array, BigInt, Date, Number, Object.getPrototypeOf(Uint8Array)]) {
+  for (const { prototype } of [Array, BigInt, Number, Object.getPrototypeOf(Uint8Array)]) {
     guard(prototype, "toLocaleString", areLeftOut);
   }
-  for (const name of ["toLocaleDateString", "toLocaleTimeString"]) {
-    guard(Date.prototype, name, areLeftOut);
+  for (const [name, wanted] of [
+    ["toLocaleString", "both"],
+    ["toLocaleDateString", "date"],
+    ["toLocaleTimeString", "time"]
+  ]) {
+    const plain = Date.prototype[name];
+    replace(Date.prototype, name, function(locales, options) {
+      if (areLeftOut([locales, options]) || Number.isNaN(+this))
+        return plain.call(this);
+      return new DateTimeFormat(locales, options, wanted).format(this);
+    });
   }
   guard(String.prototype, "localeCompare", (given2) => given2.length < 2 || areLeftOut(given2.slice(1)));
   for (const name of ["toLocaleLowerCase", "toLocaleUpperCase"]) {
     guard(String.prototype, name, ([locale]) => !/^(az|el|hy|lt|tr)\b/i.test(String(locale)));
+  }
+
+  // roost-sdk/dist/src/web/ed25519.js
+  var ED25519 = "Ed25519";
+  var KEY_BYTES = 32;
+  var hex = (text) => Uint8Array.from(text.split(" "), (it) => Number.parseInt(it, 16));
+  var PREFIXES = {
+    raw: new Uint8Array(),
+    spki: hex("30 2a 30 05 06 03 2b 65 70 03 21 00"),
+    pkcs8: hex("30 2e 02 01 00 30 05 06 03 2b 65 70 04 22 04 20")
+  };
+  var materials = /* @__PURE__ */ new WeakMap();
+  function make(type, bytes, extractable, usages) {
+    const only = type === "private" ? "sign" : "verify";
+    if (usages.some((it) => it !== only) || type === "private" && usages.length === 0) {
+      throw new DOMException(`a ${type} key is used to ${only}`, "SyntaxError");
+    }
+    if (bytes.length !== KEY_BYTES)
+      throw unfit();
+    const key = Object.create(CryptoKey.prototype, {
+      type: { value: type },
+      extractable: { value: extractable },
+      algorithm: { value: { name: ED25519 } },
+      usages: { value: Object.freeze([...new Set(usages)]) }
+    });
+    materials.set(key, bytes);
+    return key;
+  }
+  var unfit = () => new DOMException("it is not an Ed25519 key for this use", "DataError");
+  function encode2(bytes) {
+    const text = btoa(String.fromCharCode(...bytes));
+    return text.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+  }
+  function decode(text = "") {
+    if (!/^[\w-]{43}$/.test(text))
+      throw unfit();
+    const bytes = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
+    return Uint8Array.from(bytes, (it) => it.charCodeAt(0));
+  }
+  function generate(extractable, usages) {
+    const seed = crypto.getRandomValues(new Uint8Array(KEY_BYTES));
+    const [toVerify, others] = [true, false].map((is2) => usages.filter((it) => it === "verify" === is2));
+    return {
+      privateKey: make("private", seed, extractable, others ?? []),
+      publicKey: make("public", host.publicEd25519(seed), true, toVerify ?? [])
+    };
+  }
+  function read(format, data, extractable, usages) {
+    if (format === "jwk")
+      return readJwk(data, extractable, usages);
+    const [prefix, bytes] = [PREFIXES[format], view(data)];
+    if (prefix.some((byte, nth) => bytes[nth] !== byte))
+      throw unfit();
+    const type = format === "pkcs8" ? "private" : "public";
+    return make(type, bytes.slice(prefix.length), extractable, usages);
+  }
+  function readJwk(jwk, extractable, usages) {
+    const { kty, crv, alg = ED25519, use = "sig", key_ops = usages, ext = true, d, x } = jwk;
+    const isItsKind = kty === "OKP" && crv === ED25519 && [ED25519, "EdDSA"].includes(alg);
+    const isAllowed = use === "sig" && usages.every((it) => key_ops.includes(it));
+    if (!isItsKind || !isAllowed || extractable && !ext)
+      throw unfit();
+    if (d === void 0)
+      return make("public", decode(x), extractable, usages);
+    if (encode2(host.publicEd25519(decode(d))) !== x)
+      throw unfit();
+    return make("private", decode(d), extractable, usages);
+  }
+  function publicJwk(point) {
+    return { kty: "OKP", crv: ED25519, x: encode2(point) };
+  }
+  function write(format, key, bytes) {
+    const isPrivate = key.type === "private";
+    if (!key.extractable || format !== "jwk" && isPrivate !== (format === "pkcs8")) {
+      throw new DOMException(`this key cannot be exported as ${format}`, "InvalidAccessError");
+    }
+    if (format !== "jwk")
+      return join([PREFIXES[format], bytes]).buffer;
+    const jwk = publicJwk(isPrivate ? host.publicEd25519(bytes) : bytes);
+    return { ...jwk, ...isPrivate && { d: encode2(bytes) }, key_ops: [...key.usages], ext: true };
+  }
+
+  // roost-sdk/dist/src/web/signatures.js
+  var { subtle } = crypto;
+  var engine = /* @__PURE__ */ Object.create(null);
+  for (const name of ["generateKey", "importKey", "exportKey", "sign", "verify"]) {
+    Reflect.set(engine, name, subtle[name].bind(subtle));
+  }
+  var nameOf = (algorithm) => typeof algorithm === "string" ? algorithm : algorithm?.name;
+  var is = (algorithm, name) => nameOf(algorithm)?.toLowerCase() === name.toLowerCase();
+  var twins = /* @__PURE__ */ new WeakMap();
+  function materialFor(usage, key) {
+    const material = materials.get(key);
+    if (material && key.usages.includes(usage))
+      return material;
+    throw new DOMException(`this key cannot ${usage} with Ed25519`, "InvalidAccessError");
+  }
+  async function schemeOf(algorithm, key) {
+    if (is(algorithm, ED25519)) {
+      return [ED25519, publicJwk(materialFor("verify", key))];
+    }
+    const open = twins.get(key) ?? key;
+    const isFit = open?.type === "public" && open.extractable && open.usages.includes("verify");
+    if (!isFit || !is(algorithm, key.algorithm.name))
+      return void 0;
+    const { name } = key.algorithm;
+    const hash = Reflect.get(name === "ECDSA" ? Object(algorithm) : key.algorithm, "hash");
+    return [`${name} ${nameOf(hash)}`, await engine.exportKey("jwk", open)];
+  }
+  var methods = {
+    async generateKey(algorithm, extractable, usages) {
+      if (is(algorithm, ED25519))
+        return generate(extractable, usages);
+      return engine.generateKey(algorithm, extractable, usages);
+    },
+    async importKey(format, data, algorithm, extractable, usages) {
+      if (is(algorithm, ED25519))
+        return read(format, data, extractable, usages);
+      const read3 = (from, isOpen) => engine.importKey(format, from, algorithm, isOpen, usages);
+      const copy = format === "jwk" ? { ...data, ext: true } : view(data).slice();
+      const key = await read3(data, extractable);
+      if (key.type === "public" && !extractable)
+        twins.set(key, await read3(copy, true));
+      return key;
+    },
+    async exportKey(format, key) {
+      const material = materials.get(key);
+      return material ? write(format, key, material) : engine.exportKey(format, key);
+    },
+    async sign(algorithm, key, data) {
+      if (!is(algorithm, ED25519))
+        return engine.sign(algorithm, key, data);
+      return host.signEd25519(materialFor("sign", key), view(data)).buffer;
+    },
+    async verify(algorithm, key, signature, data) {
+      const [signed, bytes] = [view(signature).slice(), view(data).slice()];
+      const scheme = await schemeOf(algorithm, key);
+      const isValid = scheme && host.verify?.(scheme[0], JSON.stringify(scheme[1]), bytes, signed);
+      return isValid ?? engine.verify(algorithm, key, signed, bytes);
+    }
+  };
+  for (const [name, value] of Object.entries(methods)) {
+    Object.defineProperty(SubtleCrypto.prototype, name, {
+      value,
+      writable: true,
+      configurable: true
+    });
   }
 
   // roost-sdk/dist/src/web/timers.js
@@ -302,7 +825,8 @@ ${value.stack}`;
   }
 
   // roost-sdk/dist/src/web/globals.js
-  Object.assign(globalThis, events_exports, timers_exports, { console: console2, fetch: fetch2, Request, Response, self: globalThis });
+  Object.assign(globalThis, events_exports, timers_exports, { console: console2, self: globalThis, Intl: intl });
+  Object.assign(globalThis, { fetch: fetch2, Request, Response, Blob, File, FormData });
   Math.random = host.random;
 
   // roost-sdk/dist/src/types.js
@@ -425,8 +949,8 @@ ${value.stack}`;
   var Later = class {
   };
   var later = new Later();
-  var read = (options, handler) => new Method({ ...options, readOnly: true }, handler);
-  var write = (options, handler) => new Method({ ...options }, handler);
+  var read2 = (options, handler) => new Method({ ...options, readOnly: true }, handler);
+  var write2 = (options, handler) => new Method({ ...options }, handler);
   function callback(options, handler) {
     const { returns = t.json() } = options;
     const answers = options.returns !== void 0;
@@ -489,10 +1013,10 @@ ${value.stack}`;
     const [skipsStart, hasEnd] = [after !== void 0, through !== void 0];
     const scan = host.scan(field.place, after ?? from, skipsStart, through ?? before, hasEnd);
     for (; ; ) {
-      const entry = host.next(scan, reverse);
-      if (entry === void 0)
+      const entry2 = host.next(scan, reverse);
+      if (entry2 === void 0)
         return;
-      yield entry;
+      yield entry2;
     }
   }
   var Table = class extends Field {
@@ -537,8 +1061,8 @@ ${value.stack}`;
     }
     /** The items at position `from` and after, read as they are asked for. */
     *range({ from = 0, reverse = false } = {}) {
-      for (const entry of entries(this, { from: Math.max(from, 0), reverse }))
-        yield entry[1];
+      for (const entry2 of entries(this, { from: Math.max(from, 0), reverse }))
+        yield entry2[1];
     }
     [Symbol.iterator]() {
       return this.range();
@@ -557,8 +1081,8 @@ ${value.stack}`;
   // roost-sdk/dist/src/stub.js
   var deliver = /* @__PURE__ */ Symbol();
   var prototypes = /* @__PURE__ */ new Map();
-  function defineStub(target, methods) {
-    const functions = methods.map(([name, place2]) => {
+  function defineStub(target, methods2) {
+    const functions = methods2.map(([name, place2]) => {
       function call(args = {}) {
         return this[deliver](place2, args);
       }
@@ -641,7 +1165,7 @@ ${value.stack}`;
       throw failure.error;
     return results;
   }
-  function succeed(...values) {
+  function succeed(values) {
     results = values;
   }
   function fail(error) {
@@ -650,7 +1174,7 @@ ${value.stack}`;
   function effectRunner({ handler }) {
     return (args, key) => {
       try {
-        Promise.resolve(handler(args, { key })).then(succeed, fail);
+        Promise.resolve(handler(args, { key })).then((it) => succeed([it]), fail);
       } catch (error) {
         fail(error);
       }
@@ -662,9 +1186,9 @@ ${value.stack}`;
   function part(name) {
     return given ? given[name] : host.request(name);
   }
-  function defineLazily(object, name, make) {
+  function defineLazily(object, name, make2) {
     let value;
-    const get = () => value ??= make();
+    const get = () => value ??= make2();
     const set = (assigned) => {
       value = assigned;
     };
@@ -681,11 +1205,11 @@ ${value.stack}`;
     object(target, id, chosen = NO_OPTIONS) {
       const { eachTime = false, ...options } = chosen;
       return stub(target, (method, args) => {
-        return new Promise((resolve, reject) => {
+        return new Promise((resolve2, reject) => {
           const call = host.call(method, id, args, options, eachTime);
           onCompletion(call, (problem, value) => {
             if (!problem)
-              return resolve(value);
+              return resolve2(value);
             reject(Object.assign(new Problem(problem.status, problem.code, problem.detail), problem));
           });
         });
@@ -702,16 +1226,16 @@ ${value.stack}`;
         throw new TypeError("a route must return a Response");
       const { status } = response;
       if (given)
-        succeed({ response: { status, headers: [...response.headers] } }, response[content]);
+        succeed([{ response: { status, headers: [...response.headers] } }, response[content]]);
       else
-        succeed(status | 0, ...outgoing(response));
+        succeed(outgoing(response, status | 0));
     } catch (error) {
       fail(error);
     }
   }
   function refuse(error) {
     if (error instanceof Problem)
-      succeed({ problem: { ...error } });
+      succeed([{ problem: { ...error } }]);
     else
       fail(error);
   }
@@ -815,12 +1339,12 @@ ${value.stack}`;
     const listedEffects = [];
     for (const effect2 of effects)
       place(effect2, effect2.name, listedEffects, {});
-    const { fields, methods, handlers, migrations } = listing;
+    const { fields, methods: methods2, handlers, migrations } = listing;
     return {
       description: JSON.stringify({
         classes,
         fields,
-        methods,
+        methods: methods2,
         effects: listedEffects,
         routes: routes.map((route2) => route2.declared),
         hosts
@@ -865,14 +1389,14 @@ ${value.stack}`;
   var Basket = class {
     expiry = expireAfter(MONTH_MS);
     lines = table(t.string(), t.int());
-    add = write(
+    add = write2(
       { args: { item, qty: t.int({ min: 1, max: 100 }) }, allow: "owner" },
       ({ item: item2, qty }) => this.lines.set(item2, (this.lines.get(item2) ?? 0) + qty)
     );
-    remove = write({ args: { item }, allow: "owner" }, ({ item: item2 }) => {
+    remove = write2({ args: { item }, allow: "owner" }, ({ item: item2 }) => {
       if (this.lines.has(item2)) this.lines.delete(item2);
     });
-    items = read({ allow: "owner" }, () => Object.fromEntries(this.lines));
+    items = read2({ allow: "owner" }, () => Object.fromEntries(this.lines));
   };
 
   // src/types.ts
@@ -903,15 +1427,15 @@ ${value.stack}`;
     seatsByBuyer = table(t.string(), t.array(t.int()));
     /** Those whom the waiting room has let in. */
     guests = table(t.string(), t.boolean());
-    create = write({ args: terms }, (terms2) => {
+    create = write2({ args: terms }, (terms2) => {
       if (this.terms.get()) throw new Refusal("exists");
       this.terms.set(terms2);
     });
-    welcome = write(
+    welcome = write2(
       { args: { buyer }, allow: "internal" },
       ({ buyer: buyer2 }) => this.guests.set(buyer2, true)
     );
-    hold = write(
+    hold = write2(
       { ...ownSeats, args: { buyer, seats, ttl_ms: t.int({ min: 1, max: LONGEST_HOLD_MS }) } },
       ({ buyer: buyer2, seats: seats2, ttl_ms }, turn2) => {
         const { per_buyer = Infinity, has_room } = this.termsFor(seats2);
@@ -931,46 +1455,46 @@ ${value.stack}`;
         this.count({ taken: seats2.length });
       }
     );
-    lapse = write(
+    lapse = write2(
       { args: { buyer, seat }, allow: "internal" },
       ({ buyer: buyer2, seat: seat2 }) => this.free(buyer2, [seat2])
     );
-    release = write(ownSeats, ({ buyer: buyer2, seats: seats2 }, turn2) => {
+    release = write2(ownSeats, ({ buyer: buyer2, seats: seats2 }, turn2) => {
       this.endHolds(buyer2, seats2, turn2);
       this.free(buyer2, seats2);
     });
     /** The box office's way to sell, with no card. Only servers may call it. */
-    buy = write({ args: { buyer, seats } }, ({ buyer: buyer2, seats: seats2 }, turn2) => {
+    buy = write2({ args: { buyer, seats } }, ({ buyer: buyer2, seats: seats2 }, turn2) => {
       this.endHolds(buyer2, seats2, turn2);
       this.sell(buyer2, seats2);
     });
     /** Keeps held seats for an order until it confirms or cancels, and gives their price in cents. */
-    reserve = write({ ...ordersSeats, returns: t.int() }, ({ order, buyer: buyer2, seats: seats2 }, turn2) => {
+    reserve = write2({ ...ordersSeats, returns: t.int() }, ({ order, buyer: buyer2, seats: seats2 }, turn2) => {
       this.endHolds(buyer2, seats2, turn2);
       for (const seat2 of seats2) this.claims.set(seat2, { state: "reserved", buyer: buyer2, order });
       return seats2.length * this.termsFor(seats2).price_cents;
     });
-    confirm = write(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
+    confirm = write2(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
       if (!this.isReserved(order, seats2)) throw new Refusal("not_reserved");
       this.sell(buyer2, seats2, order);
     });
-    cancel = write(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
+    cancel = write2(ordersSeats, ({ order, buyer: buyer2, seats: seats2 }) => {
       if (this.isReserved(order, seats2)) this.free(buyer2, seats2);
     });
     /** Held seats include the reserved ones. */
-    counts = read({ allow: "users" }, () => {
+    counts = read2({ allow: "users" }, () => {
       const { taken, sold } = this.totals.get();
       return { free: (this.terms.get()?.seats ?? 0) - taken, held: taken - sold, sold };
     });
     /** It names the buyer, so only servers may call it. */
-    seat = read({ args: { seat } }, ({ seat: seat2 }) => {
+    seat = read2({ args: { seat } }, ({ seat: seat2 }) => {
       this.termsFor([seat2]);
       const claim = this.claims.get(seat2);
       if (!claim) return { state: "free", buyer: null };
       return { state: claim.state === "sold" ? "sold" : "held", buyer: claim.buyer };
     });
     /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. */
-    chart = read(
+    chart = read2(
       { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "users" },
       ({ first, count }) => {
         const end = Math.min(first + count, this.termsFor([first]).seats);
@@ -981,7 +1505,7 @@ ${value.stack}`;
         return letters.join("");
       }
     );
-    mine = read({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
+    mine = read2({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
       const { has_room, price_cents } = this.termsFor([]);
       return {
         may_hold: !has_room || this.guests.has(buyer2),
@@ -1034,12 +1558,12 @@ ${value.stack}`;
   var Lounge = class {
     posts = list(t.object(post));
     /** Gives the post's position. */
-    post = write(
+    post = write2(
       { args: post, returns: t.int(), allow: { user: "user" } },
       (post2) => this.posts.push(post2)
     );
     /** Oldest first. */
-    recent = read({ args: { limit: t.int({ min: 1, max: 1e3 }) }, allow: "users" }, ({ limit }) => [
+    recent = read2({ args: { limit: t.int({ min: 1, max: 1e3 }) }, allow: "users" }, ({ limit }) => [
       ...this.posts.range({ from: this.posts.length - limit })
     ]);
   };
@@ -1089,7 +1613,7 @@ ${value.stack}`;
     stage = cell(t.optional(stage), void 0);
     /** For the books. */
     purchase = cell(t.optional(t.object({ ...purchase, cents: t.int() })), void 0);
-    start = write(
+    start = write2(
       { args: { ...purchase, card }, allow: "owner", priority: "high" },
       (args, turn2) => {
         if (this.stage.get()) throw new Refusal("started");
@@ -1131,7 +1655,7 @@ ${value.stack}`;
       if (outcome.ok) this.stage.set("refunded");
       else this.payBack(turn2);
     });
-    status = read({ allow: "owner", priority: "high" }, () => ({
+    status = read2({ allow: "owner", priority: "high" }, () => ({
       stage: this.stage.get(),
       ...this.purchase.get()
     }));
@@ -1147,7 +1671,7 @@ ${value.stack}`;
     line = cell(line, { joined: 0, admitted: 0 });
     positions = table(t.string(), t.int());
     /** Gives the buyer's position, counting from 0. It is the same if they join again. */
-    join = write({ args: { buyer }, returns: t.int(), allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
+    join = write2({ args: { buyer }, returns: t.int(), allow: { user: "buyer" } }, ({ buyer: buyer2 }) => {
       const known = this.positions.get(buyer2);
       if (known !== void 0) return known;
       const { joined, admitted } = this.line.get();
@@ -1156,25 +1680,25 @@ ${value.stack}`;
       return joined;
     });
     /** Admits the next in line, and gives how many are admitted in all. */
-    admit = write(
+    admit = write2(
       { args: { count: t.int({ min: 0 }) }, returns: t.int() },
       ({ count }) => this.advance(count)
     );
     /** Admits this many each second from now on. Zero stops the line. */
-    pace = write({ args: { per_second: t.int({ min: 0 }) } }, ({ per_second }, turn2) => {
+    pace = write2({ args: { per_second: t.int({ min: 0 }) } }, ({ per_second }, turn2) => {
       this.advance(per_second);
       if (per_second === 0) turn2.cancelTimer("pace");
       else turn2.setTimer("pace", Date.now() + 1e3, this.pace, { per_second });
     });
     /** Tells the hall that this buyer's turn has come. It may be repeated. */
-    enter = write({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }, turn2) => {
+    enter = write2({ args: { buyer }, allow: { user: "buyer" } }, ({ buyer: buyer2 }, turn2) => {
       if (!this.placeOf(buyer2)?.admitted)
         throw new Refusal("not_admitted", "it is not your turn yet");
       turn2.send(Hall, turn2.id).welcome({ buyer: buyer2 });
     });
     /** A crowd should watch this and not `position`, since one answer serves everybody. */
-    progress = read({ returns: line, allow: "users" }, () => this.line.get());
-    position = read(
+    progress = read2({ returns: line, allow: "users" }, () => this.line.get());
+    position = read2(
       { args: { buyer }, allow: { user: "buyer" } },
       ({ buyer: buyer2 }) => this.placeOf(buyer2)
     );

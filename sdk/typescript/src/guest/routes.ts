@@ -56,15 +56,16 @@ function respond(response: unknown): void {
   try {
     if (!(response instanceof Response)) throw new TypeError("a route must return a Response");
     const { status } = response;
-    if (given) succeed({ response: { status, headers: [...response.headers] } }, response[content]);
-    else succeed(status | 0, ...outgoing(response));
+    if (given)
+      succeed([{ response: { status, headers: [...response.headers] } }, response[content]]);
+    else succeed(outgoing(response, status | 0));
   } catch (error) {
     fail(error);
   }
 }
 
 function refuse(error: unknown): void {
-  if (error instanceof Problem) succeed({ problem: { ...error } });
+  if (error instanceof Problem) succeed([{ problem: { ...error } }]);
   else fail(error);
 }
 

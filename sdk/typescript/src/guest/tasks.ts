@@ -12,7 +12,7 @@ export function result(): unknown[] | undefined {
   return results;
 }
 
-export function succeed(...values: unknown[]): void {
+export function succeed(values: unknown[]): void {
   results = values;
 }
 
@@ -23,7 +23,7 @@ export function fail(error: unknown): void {
 export function effectRunner({ handler }: Callable) {
   return (args: never, key: string): void => {
     try {
-      Promise.resolve(handler(args, { key } as never)).then(succeed, fail);
+      Promise.resolve(handler(args, { key } as never)).then((it) => succeed([it]), fail);
     } catch (error) {
       fail(error);
     }

@@ -31,8 +31,8 @@ const NO_BYTES = new Uint8Array();
 /** The key of a body's bytes. `body.js` finds it as the only symbol of an empty `Response`. */
 export const content = Symbol();
 
-/** A body's text or bytes, and its headers' names and values in turn. */
-export let outgoing: (body: Body) => [string | Uint8Array, string[]];
+/** What the host takes for a response. The last is its headers' names and values in turn. */
+export let outgoing: (body: Body, status: number) => [number, string | Uint8Array, string[]];
 
 /** Most are text with no header but its type, and go to the host with no bytes or `Headers` made. */
 class Body {
@@ -43,9 +43,9 @@ class Body {
   declare readonly body: Uint8Array<ArrayBuffer> | null;
 
   static {
-    outgoing = (body) => {
-      if (body.#headers) return [body.#content, [...body.#headers].flat()];
-      return [body.#content, body.#type ? ["content-type", body.#type] : []];
+    outgoing = (body, status) => {
+      if (body.#headers) return [status, body.#content, [...body.#headers].flat()];
+      return [status, body.#content, body.#type ? ["content-type", body.#type] : []];
     };
   }
 
