@@ -137,7 +137,7 @@ function layoutOf(options: Options): string[] {
   };
   const date = `${lay(DATE_FIELDS)}${era ? " era" : ""}`;
   const time = [lay(TIME_FIELDS), hour12 && "dayPeriod", timeZoneName && "timeZoneName"];
-  const between = month === "long" ? " ~ " : date === "weekday" && options.hour ? " " : ", ";
+  const between = month === "long" ? " ~ " : date === "weekday" && !timeZoneName ? " " : ", ";
   const whole = [date, time.filter(Boolean).join(" ")].filter(Boolean).join(between);
   return whole.split(/\b/).map((it) => it.replace("~", "at"));
 }
