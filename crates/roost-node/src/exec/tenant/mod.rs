@@ -21,8 +21,8 @@ use self::pool::{Pool, Terms};
 pub use self::pool::{Run, Unfinished};
 use self::spawned::{Home, start_runtime};
 
-/// A busy route has a thread for each core. So that those keep no call waiting, each gets a third of the
-/// share that one of the node's own threads has.
+/// A busy route has a thread for each core. So that those keep no call waiting, each but the first gets
+/// a third of the share that one of the node's own threads has.
 const NICENESS_OF_ROUTES: i32 = 5;
 
 pub struct Tenant {

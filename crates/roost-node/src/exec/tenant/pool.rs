@@ -44,7 +44,7 @@ pub struct Pool {
 #[derive(Clone, Copy, Default)]
 pub struct Terms {
     pub cores: usize,
-    /// Added to that of its threads.
+    /// Added to that of each thread but the first, which never leaves. So a busy machine starves no handler.
     pub niceness: i32,
     /// Such code yields by itself, and needs no [`OwnTask`].
     pub is_sandboxed: bool,
@@ -54,8 +54,9 @@ pub struct Terms {
 struct State {
     ready: VecDeque<Arc<Task>>,
     threads: usize,
-    /// The last is woken first, since its caches are warm, and so that the others come to leave.
-    idle: Vec<Thread>,
+    /// With how many threads came before each. The last has the least, and is woken first, so that its
+    /// caches stay warm and the others come to leave.
+    idle: Vec<(usize, Thread)>,
     /// When each poll that is under way began.
     polls: Vec<Instant>,
     /// A moving mean.
@@ -168,16 +169,16 @@ impl Pool {
     }
 
     fn add_thread(self: &Arc<Self>, state: &mut State) {
-        let pool = Arc::clone(self);
-        match side_thread::spawn(&self.thread_name, move || pool.work()) {
+        let (pool, nth) = (Arc::clone(self), state.threads);
+        match side_thread::spawn(&self.thread_name, move || pool.work(nth)) {
             Ok(()) => state.threads += 1,
             Err(why) => tracing::debug!(handler = self.name, %why, "cannot start a thread"),
         }
     }
 
-    fn work(&self) {
+    fn work(&self, nth: usize) {
         // A thread may always lower its own priority, unless a filter forbids the call.
-        let _ = rustix::process::nice(self.terms.niceness);
+        let _ = rustix::process::nice(if nth == 0 { 0 } else { self.terms.niceness });
         let _inside = self.runtime.enter();
         let mut state = self.state.lock();
         loop {
@@ -186,10 +187,10 @@ impl Pool {
                 state.polls.push(began);
                 MutexGuard::unlocked(&mut state, || task.poll());
                 state.end_poll(began);
-                if state.threads > self.terms.cores && state.has_spare() {
+                if nth > 0 && state.threads > self.terms.cores && state.has_spare() {
                     break;
                 }
-            } else if !rest(&mut state) && state.has_spare() {
+            } else if !rest(&mut state, nth) && state.has_spare() {
                 break;
             }
         }
@@ -198,19 +199,20 @@ impl Pool {
     }
 }
 
-/// Says whether the thread was woken for a task. The last one waits for as long as that takes.
-fn rest(state: &mut MutexGuard<'_, State>) -> bool {
-    let (me, is_last) = (thread::current(), state.threads == 1);
-    let is_me = |it: &Thread| it.id() == me.id();
+/// Says whether the thread was woken for a task. The first one waits for as long as that takes.
+fn rest(state: &mut MutexGuard<'_, State>, nth: usize) -> bool {
+    let me = thread::current();
+    let is_me = |(_, it): &(usize, Thread)| it.id() == me.id();
     let until = Instant::now() + SPARES_STAY;
-    state.idle.push(me.clone());
+    let place = state.idle.partition_point(|it| it.0 > nth);
+    state.idle.insert(place, (nth, me.clone()));
     while let Some(place) = state.idle.iter().rposition(is_me) {
         let left = until.saturating_duration_since(Instant::now());
-        if !is_last && left.is_zero() {
+        if nth > 0 && left.is_zero() {
             state.idle.remove(place);
             return !state.ready.is_empty();
         }
-        let park = || if is_last { thread::park() } else { thread::park_timeout(left) };
+        let park = || if nth == 0 { thread::park() } else { thread::park_timeout(left) };
         MutexGuard::unlocked(state, park);
     }
     true
@@ -225,7 +227,7 @@ impl State {
             return None;
         }
         self.was_short_of_threads |= self.idle.is_empty();
-        self.idle.pop()
+        self.idle.pop().map(|(_, thread)| thread)
     }
 
     fn has_spare(&self) -> bool {
