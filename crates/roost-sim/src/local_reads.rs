@@ -10,6 +10,7 @@ use roost_core::io::Input;
 use roost_core::request::Operation;
 use roost_core::snapshot::ReaderOutput;
 
+use crate::dice::us;
 use crate::machine::Arrival;
 use crate::{Event, Sim};
 
@@ -46,6 +47,13 @@ impl Sim {
         }
     }
 
+    fn plan_reader(&mut self, id: NodeId, due: Duration) {
+        if let Some(process) = self.process(id).filter(|it| due < it.reader_wake_planned) {
+            process.reader_wake_planned = due;
+            self.events.plan(due, Event::WakeReader(id));
+        }
+    }
+
     fn offer_to_reader(&mut self, id: NodeId, arrival: Arrival) -> Option<Arrival> {
         let machine = &mut self.machines[id.0 as usize];
         let Some(process) = &mut machine.process else { return Some(arrival) };
@@ -69,22 +77,31 @@ impl Sim {
         None
     }
 
+    /// Under [`Hazards::held_batch`](crate::Hazards), a batch runs one turn and takes up to 2 ms.
     fn step_reader(&mut self, id: NodeId) {
-        let now = self.machines[id.0 as usize].clock.read(self.now);
+        let (time, now) = (self.now, self.machines[id.0 as usize].clock.read(self.now));
         let Some(process) = self.process(id).filter(|process| !process.paused) else { return };
+        let busy_until = process.reader_busy_until;
+        if time < busy_until {
+            return self.plan_reader(id, busy_until);
+        }
         process.reader.begin_batch(|| now);
+        let is_held = self.dice.chance(self.hazards.held_batch);
         while let Some(turn) = self.process(id).and_then(|it| it.reader.next_turn(now.instant)) {
             if let Some(turn) = self.run_turn(id, turn, &mut 1) {
                 self.process(id).expect("it is running").reader.finish_turn(now.instant, turn);
+            }
+            if is_held {
+                let ends = time + us(self.dice.u64(10..2000));
+                self.process(id).expect("it is running").reader_busy_until = ends;
+                break;
             }
         }
         let machine = &mut self.machines[id.0 as usize];
         let process = machine.process.as_mut().expect("it is running");
         let outputs = Vec::from_iter(process.reader.end_batch());
-        let due = process.reader.wake_at().map(|due| machine.clock.time_of(due).max(self.now));
-        if let Some(due) = due.filter(|&due| due < process.reader_wake_planned) {
-            process.reader_wake_planned = due;
-            self.events.plan(due, Event::WakeReader(id));
+        if let Some(due) = process.reader.wake_at().map(|due| machine.clock.time_of(due)) {
+            self.plan_reader(id, due.max(time));
         }
         for output in outputs {
             match output {

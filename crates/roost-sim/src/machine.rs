@@ -83,6 +83,7 @@ pub struct Process {
     pub reader: LocalReader<ClientId>,
     /// The earliest [`Event::WakeReader`] in the queue of events.
     pub reader_wake_planned: Duration,
+    pub reader_busy_until: Duration,
     pub flaw: Option<Flaw>,
     pub paused: bool,
     /// No clock has shown it a pause, so it may be wrong about its leases and the time.
@@ -273,6 +274,7 @@ impl Sim {
             copy_proofs: BTreeMap::new(),
             classes,
             reader_wake_planned: Duration::MAX,
+            reader_busy_until: self.now,
             flaw: None,
             paused: false,
             missed_a_pause: false,
