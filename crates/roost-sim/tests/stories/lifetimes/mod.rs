@@ -146,7 +146,7 @@ fn a_timer_that_keeps_refusing_keeps_its_object_closing_unless_it_succeeds_in_ti
     sim.run_for(secs(130));
     assert_eq!(inspect(&mut sim, &draft).timers.len(), 1);
     let late = sim.request(home, write_request(&draft, "save", json!({"text": "done"})));
-    assert_eq!(late.unwrap().answer.unwrap_err().0, Problem::Unavailable);
+    assert_eq!(late.unwrap().answer.unwrap_err().0, Problem::Closing);
 }
 
 #[test]
