@@ -36,7 +36,9 @@ At full size, dilated, seed 1, one run each. The second column also has [shards'
 | The two busiest owners' near writes, p99 | 27 and 17 ms in the best run, and one over a second in each of the others | 13.5 and 13.6 ms |
 | Near writes' p99 | 14.5, 98, 111 and 1,278 ms | 11.6 ms |
 
-In the simulator three hot objects of one shard are in three shards, or on three nodes, within 0.5 s, by two moves. No call fails.
+In the simulator three hot objects of one shard are in three shards, or on three nodes, within 0.5 s, by two moves. No call fails. The gain from more nodes in a site has not been measured on real processes.
+
+A later run in which the machine made all work about 1.45 times dearer gave 19 ms, with its busiest shards at 80%, and none fell behind.
 
 ## Other sites
 

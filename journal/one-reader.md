@@ -23,7 +23,9 @@ Each client thread has one, and a one-core node's driver has the only one. The s
 - A flood of dear reads now waits on client threads, for 1 ms at a time, and no longer delays writes on the driver.
 - A method that had been set aside could stay off the client threads for good, if the driver's cache then answered all its reads: no quick turn ever cleared it. That cannot happen now.
 
-It was not timed by itself.
+It was not timed by itself. Five one-core nodes at 15,000 requests/s served 4,554 requests/s for each core with it and the changes beside it, and 4,703 before. That is one run each, on a busy machine.
+
+**A wrong guess:** that the simulator's reader need take no time. A flood then never queued, and the story of fair shares among reads failed. It now takes as long as a held batch of the driver.
 
 ## What is left
 

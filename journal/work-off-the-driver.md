@@ -47,11 +47,11 @@ Both columns have the thread for far links. The second also has [hot objects apa
 
 At first a job went to whichever thread was free. One hot shard was then seen on three threads, at 14, 37 and 45%, on a processor where a miss between cores is dear.
 Now a job that takes a quarter of a thread keeps to that thread, and others keep off it while they have a choice. In a model of three heavy jobs and two light ones on four threads, under 1% of the heavy steps change threads.
-The dilated run cannot show this gain, and it has not been timed on real cores.
+The dilated run cannot show this gain, and it has not been timed by itself on real cores.
 
 ## Wrong guesses
 
-- That the wake-ups were the cost. The kernel's part in them is under a tenth of a shard thread. The rest is steps from cold caches, most of them for one acknowledgement.
+- That the wake-ups were the cost. The kernel's part in them is under a tenth of a shard thread. The rest is steps from cold caches. Nor is it mostly acknowledgements: waking a runner only for one that completes a quorum saved about 5%.
 - That a thread's load still says whether a shard is full. With a pool, a full shard showed as four threads at 36%. Read `roost_shard_thread_seconds_total`, which is now the busiest shard's.
 - That a woken thread may leave a job to another. The first rule for busy shards did, and the same thread was then woken for ever. The model found that.
 
