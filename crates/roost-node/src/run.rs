@@ -37,9 +37,8 @@ use crate::net::port::LinkPort;
 use crate::net::{Net, link};
 use crate::{clock, driver};
 
-/// How many client tasks run between two polls of the driver, at most. With fewer, a busy owner
-/// could not refuse a crowd as fast as it comes, and calls of a high priority would wait behind it.
-const TASKS_PER_ROUND: u32 = 1024;
+/// How many client tasks run between two polls of the driver, at most.
+const TASKS_PER_ROUND: u32 = 256;
 
 /// From the signal. Requests take 2 s of it at most, and the process must end within 5 s.
 const STOP_LIMIT: Duration = Duration::from_millis(3500);

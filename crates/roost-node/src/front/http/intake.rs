@@ -22,7 +22,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::heavy_reads::{self, HEAVY_READ_BYTES};
 use crate::front::client::Place;
 use crate::hub::budget::{Budget, attach};
 
@@ -42,7 +41,6 @@ pub struct Intake<S> {
     shedder: DoorShedder<Instant>,
     /// Since the last pause.
     handed_bytes: usize,
-    last_read_bytes: usize,
     /// An empty task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
     /// for each request that it hands on.
     pause: Option<JoinHandle<()>>,
@@ -51,24 +49,11 @@ pub struct Intake<S> {
 impl<S: AsyncRead + Unpin> Intake<S> {
     pub fn new(socket: S, place: Place, memory: Budget) -> Self {
         let (ahead, shedder) = Default::default();
-        Self {
-            socket,
-            place,
-            memory,
-            ahead,
-            shedder,
-            handed_bytes: 0,
-            last_read_bytes: 0,
-            pause: None,
-        }
+        Self { socket, place, memory, ahead, shedder, handed_bytes: 0, pause: None }
     }
 
     pub fn get_mut(&mut self) -> &mut S {
         &mut self.socket
-    }
-
-    fn is_heavy(&self) -> bool {
-        self.last_read_bytes >= HEAVY_READ_BYTES || !self.ahead.is_empty()
     }
 
     fn read_ahead(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
@@ -107,14 +92,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        loop {
-            if let Some(pause) = &mut self.pause {
-                ready!(pause.poll_unpin(cx))?;
-            }
-            self.pause = (self.is_heavy()).then(heavy_reads::pause).flatten();
-            if self.pause.is_none() {
-                break;
-            }
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.poll_unpin(cx))?;
+            self.pause = None;
         }
         let room = buffer.remaining();
         if !self.hand_on_oldest(buffer) {
@@ -124,7 +104,6 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
         }
         self.place.note_read(room - buffer.remaining());
         self.handed_bytes += room - buffer.remaining();
-        self.last_read_bytes = room - buffer.remaining();
         if self.handed_bytes >= PORTION_BYTES {
             (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
             // An error has closed the socket, so it shows again as the end of the stream.

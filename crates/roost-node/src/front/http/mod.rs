@@ -17,7 +17,6 @@ mod half_close;
 mod handshakes;
 mod head;
 mod health;
-mod heavy_reads;
 mod http2;
 mod inlet;
 mod intake;
