@@ -56,12 +56,14 @@ A neighbour counts as calm by its driver and its door. Its client threads may be
 ## Wrong guesses
 
 - **That priority at the door was enough.** With browsers, 73% of payers got in within 1 s. Those at the hot objects' owners waited 1.1 and 1.4 s at the median, and the rest under 0.2. The busiest one's driver ran 256 client tasks between rounds, and made 16 rounds a second, so it could refuse 4,000 calls a second of the 4,400 that came. A call's rank is not known until it is read.
-  It now runs 1,024. Connections that read much share 20 ms between two rounds, so that heartbeats do not wait for 1,024 floods. That took the 73% to 97%.
+  `2b3bf11b` ran 1,024, and had connections that read much share 20 ms between two rounds, so that heartbeats would not wait for 1,024 floods. That took the 73% to 97% in one run.
+  **It was taken back** (`19027385`). `scripts/drills surge` failed in all five runs of builds with it, in four because calls were still refused over a second after the surge. It passed in both runs of a build without it.
+  Most likely the 20 ms ration the cheap refusals too, as [short rounds](surge-drill.md#cheaper-refusals-and-shorter-rounds) once did. The two halves were not tried apart. Builds with none of this work passed four runs of five, and all of these were on a busy machine.
 - **That 200 ms is enough for a high call anywhere.** One or two payers in a hundred were shed from the owner's own window after 210 to 430 ms, since a place there came free only every third round. They may now wait 700 ms, and four may always pass.
 
 ## Figures
 
-Five one-thread nodes on one core of an AMD EPYC machine, with several such beds side by side. "Before" is `0cd20eae` and "now" is `73d0e2db`, three runs each, in turn. A core's speed swung by up to half between runs.
+Five one-thread nodes on one core of an AMD EPYC machine, with several such beds side by side. "Before" is `0cd20eae` and "now" is `73d0e2db`, three runs each, in turn. **That still had the longer rounds.** A core's speed swung by up to half between runs.
 The capacity is about 8,000 a second over sockets, and 5,000 from browsers. Calls were not retried, and payers did retry.
 
 The script from above, with 900 payers:
