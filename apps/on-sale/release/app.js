@@ -320,14 +320,20 @@ Content-Type: ${type2}\r
   var NO_BYTES = new Uint8Array();
   var content = /* @__PURE__ */ Symbol();
   var outgoing;
+  var receive;
   var Body = class {
     #content;
     #type;
     #headers;
+    /** Headers that the host has checked, until they are read. */
+    #received;
     static {
+      receive = (body, headers) => {
+        body.#received = headers;
+      };
       outgoing = (body, status) => {
-        if (body.#headers)
-          return [status, body.#content, [...body.#headers].flat()];
+        if (body.#headers ?? body.#received)
+          return [status, body.#content, [...body.headers].flat()];
         return [status, body.#content, body.#type ? ["content-type", body.#type] : []];
       };
     }
@@ -349,7 +355,7 @@ Content-Type: ${type2}\r
       return headers;
     }
     get headers() {
-      return this.#headers ?? this.#setHeaders();
+      return this.#headers ?? this.#setHeaders(this.#received);
     }
     get [content]() {
       if (typeof this.#content === "string")
@@ -376,20 +382,28 @@ Content-Type: ${type2}\r
       return readForm(this.headers.get("content-type") ?? "", this[content]);
     }
   };
+  var signalOf;
   var Request = class _Request extends Body {
     url;
     method;
-    signal;
     redirect;
+    #signal;
+    static {
+      signalOf = (request2) => request2.#signal;
+    }
     constructor(input, init = {}) {
       const base = input instanceof _Request ? input : void 0;
       super(init.body ?? base?.[content], init.headers ?? base?.headers);
       this.url = base?.url ?? new URL(String(input)).href;
       this.method = (init.method ?? base?.method ?? "GET").toUpperCase();
-      this.signal = init.signal ?? base?.signal ?? new AbortController().signal;
+      this.#signal = init.signal ?? (base && signalOf(base));
       this.redirect = init.redirect ?? base?.redirect ?? "manual";
       if (init.integrity)
         throw new TypeError("`integrity` is not supported");
+    }
+    get signal() {
+      this.#signal ??= new AbortController().signal;
+      return this.#signal;
     }
     clone() {
       return new _Request(this);
@@ -424,17 +438,20 @@ Content-Type: ${type2}\r
   function fetch2(input, init) {
     return new Promise((resolve2, reject) => {
       const request2 = new Request(input, init);
-      const { method, url, headers, signal } = request2;
-      signal.throwIfAborted();
+      const { method, url, headers } = request2;
+      const signal = signalOf(request2);
+      signal?.throwIfAborted();
       const operation = host.fetch({ method, url, headers: [...headers] }, request2[content]);
-      signal.addEventListener("abort", () => {
+      signal?.addEventListener("abort", () => {
         cancel(operation);
         reject(signal.reason);
       });
       const respond2 = ([error, head, body]) => {
         if (error !== void 0)
           throw new TypeError(`fetch failed: ${error}`);
-        const response = Object.assign(new Response(body, head), { url });
+        const { status, statusText } = head;
+        const response = Object.assign(new Response(body, { status, statusText }), { url });
+        receive(response, head.headers);
         if (request2.redirect !== "manual" && REDIRECTS.includes(response.status)) {
           throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
         }

@@ -34,17 +34,24 @@ export const content = Symbol();
 /** What the host takes for a response. The last is its headers' names and values in turn. */
 export let outgoing: (body: Body, status: number) => [number, string | Uint8Array, string[]];
 
+let receive: (body: Body, headers: HeadersInit | undefined) => void;
+
 /** Most are text with no header but its type, and go to the host with no bytes or `Headers` made. */
 class Body {
   #content: string | Uint8Array;
   #type: string | undefined;
   #headers: Headers | undefined;
+  /** Headers that the host has checked, until they are read. */
+  #received: HeadersInit | undefined;
   /** The bytes, whole. It is null if there are none. */
   declare readonly body: Uint8Array<ArrayBuffer> | null;
 
   static {
+    receive = (body, headers) => {
+      body.#received = headers;
+    };
     outgoing = (body, status) => {
-      if (body.#headers) return [status, body.#content, [...body.#headers].flat()];
+      if (body.#headers ?? body.#received) return [status, body.#content, [...body.headers].flat()];
       return [status, body.#content, body.#type ? ["content-type", body.#type] : []];
     };
   }
@@ -67,7 +74,7 @@ class Body {
   }
 
   get headers(): Headers {
-    return this.#headers ?? this.#setHeaders();
+    return this.#headers ?? this.#setHeaders(this.#received);
   }
 
   get [content](): Uint8Array {
@@ -110,20 +117,32 @@ export interface RequestInit {
   integrity?: string;
 }
 
+/** Undefined if nothing can abort the request. */
+let signalOf: (request: Request) => AbortSignal | undefined;
+
 export class Request extends Body {
   readonly url: string;
   readonly method: string;
-  readonly signal: AbortSignal;
   readonly redirect: RequestRedirect;
+  #signal: AbortSignal | undefined;
+
+  static {
+    signalOf = (request) => request.#signal;
+  }
 
   constructor(input: string | URL | Request, init: RequestInit = {}) {
     const base = input instanceof Request ? input : undefined;
     super(init.body ?? base?.[content], init.headers ?? base?.headers);
     this.url = base?.url ?? new URL(String(input)).href;
     this.method = (init.method ?? base?.method ?? "GET").toUpperCase();
-    this.signal = init.signal ?? base?.signal ?? new AbortController().signal;
+    this.#signal = init.signal ?? (base && signalOf(base));
     this.redirect = init.redirect ?? base?.redirect ?? "manual";
     if (init.integrity) throw new TypeError("`integrity` is not supported");
+  }
+
+  get signal(): AbortSignal {
+    this.#signal ??= new AbortController().signal;
+    return this.#signal;
   }
 
   clone(): Request {
@@ -175,16 +194,19 @@ type Fetched = [error: string | undefined, head: ResponseInit, body: Uint8Array]
 export function fetch(input: string | URL | Request, init?: RequestInit): Promise<Response> {
   return new Promise((resolve, reject) => {
     const request = new Request(input, init);
-    const { method, url, headers, signal } = request;
-    signal.throwIfAborted();
+    const { method, url, headers } = request;
+    const signal = signalOf(request);
+    signal?.throwIfAborted();
     const operation = host.fetch({ method, url, headers: [...headers] }, request[content]);
-    signal.addEventListener("abort", () => {
+    signal?.addEventListener("abort", () => {
       cancel(operation);
       reject(signal.reason);
     });
     const respond = ([error, head, body]: Fetched) => {
       if (error !== undefined) throw new TypeError(`fetch failed: ${error}`);
-      const response = Object.assign(new Response(body, head), { url });
+      const { status, statusText } = head;
+      const response = Object.assign(new Response(body, { status, statusText }), { url });
+      receive(response, head.headers);
       if (request.redirect !== "manual" && REDIRECTS.includes(response.status)) {
         throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
       }
