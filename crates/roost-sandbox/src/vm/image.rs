@@ -156,10 +156,6 @@ fn prepare_heap(js: &mut Js) -> Result<()> {
     let runtime = js.roots.runtime;
     js.api.run_gc.call(&mut js.store, (runtime,))?;
     let headroom = js.allocate(HEADROOM_BYTES as u32)?;
-    // With its gaps filled, the heap gives a run adjacent blocks, so it marks fewer cards.
-    for bytes in [1 << 12, 1 << 7, 1] {
-        while js.allocate(bytes)? < headroom {}
-    }
     js.api.free.call(&mut js.store, (headroom,))?;
     let size = js.memory().all(&js.store).len();
     ensure!(size <= MAX_IMAGE_BYTES, "once loaded, an app may take {} MiB", MAX_IMAGE_BYTES >> 20);
