@@ -102,6 +102,6 @@ It takes 1, 3 and 4 together to halve a method.
 - `roost dev` ignores tokens, so only the tests with no cluster exercise `allow`. Nobody can watch the chart before signing in.
 - Each buyer's watch of their own seats runs again at every write of the hall. The page starts it only after admission.
 - A method cannot ask whose `owner` an id has, so the order parses its own id.
-- `hosts` is fixed in the code, so the bank's address is in two places. Charges have no limit on how many run at once.
+- `hosts` is fixed in the code, so the bank's address is in two places. Charges had no limit on how many run at once, and [now do](kept-connections.md).
 - A method that returned nothing could not be the target of `ask`, by a fault in the SDK's types. That is fixed.
 - A `World` runs no effect's handler, so only the test on a cluster reaches `src/payments.ts`.
