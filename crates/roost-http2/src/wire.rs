@@ -28,7 +28,6 @@ impl<Io: AsyncRead + AsyncWrite + Unpin> Wire<Io> {
         Self { socket, encoded: Vec::new(), written_bytes: 0 }
     }
 
-    pub fn has_encoded(&self) -> bool { !self.encoded.is_empty() }
     /// Reads once. The end of the socket is an error.
     pub fn poll_receive<S: Streams>(
         &mut self,

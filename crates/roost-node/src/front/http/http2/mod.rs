@@ -46,7 +46,7 @@ pub async fn serve(
     mut stopping: Seldom<'_>,
 ) -> io::Result<()> {
     let (session, streams) = (Session::server(SETTINGS), OpenStreams::new(node, place));
-    let mut connection = Connection { wire: Wire::new(socket), session, streams, staged: false };
+    let mut connection = Connection { wire: Wire::new(socket), session, streams };
     // Tokio's budget is for one stream's worth of work. Once spent, it would refuse the write.
     unconstrained(poll_fn(|cx| {
         if stopping.poll_unpin(cx).is_ready() {
@@ -63,12 +63,11 @@ struct Connection {
     wire: Wire<Inlet>,
     session: Session<OpenStreams>,
     streams: OpenStreams,
-    staged: bool,
 }
 
 impl Connection {
     fn pass(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { wire, session, streams, .. } = self;
+        let Self { wire, session, streams } = self;
         let (mut steps, mut may_have_input) = (0, true);
         while steps < STEPS_PER_PASS {
             // Encoding wakes the streams whose bodies it has used up, and they may have more at once.
@@ -79,8 +78,6 @@ impl Connection {
                     break;
                 }
             }
-            if { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRY_STAGED").is_some()); *ON } && wire.has_encoded() && !std::mem::replace(&mut self.staged, true) { cx.waker().wake_by_ref(); return Poll::Pending; }
-            self.staged = false;
             let is_sent = wire.poll_send(cx, session, streams)?.is_ready();
             if is_sent && session.is_over() {
                 return wire.poll_shutdown(cx);
@@ -88,7 +85,6 @@ impl Connection {
             if may_have_input && (is_sent || session.queued_frames() <= MAX_QUEUED_FRAMES) {
                 may_have_input = wire.poll_receive(cx, session, streams)?.is_ready();
                 if may_have_input {
-                    if { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRY_STAGED").is_some()); *ON } { cx.waker().wake_by_ref(); return Poll::Pending; }
                     steps += STEPS_PER_READ;
                     continue;
                 }
