@@ -78,14 +78,29 @@ A thread that wakes for one request spends more on waking than on the request. S
 | Near writes beyond their path, p50 / p99 | 1.90 / 3.62 | 1.74 / 3.48 |
 
 In that dilated pair the machine was busier for the first, whose other threads cost a fifth more too. So only the wake-ups count there.
+A rough run over WebSockets and a run with a paused machine, both dilated in one metro, had no wrong answer.
 
 [Workers that came and went](client-threads.md) were deleted once, because a rush met a node that had none. Here the threads always exist and each connection keeps its home. All go home once a thread has worked for 2 ms with no break, and stay for 0.1 s at least.
 A crowd of light connections never gathers, since each thread checks a token for itself. The price is that a handler which holds up a thread until the watchdog comes now holds up all gathered connections.
 
+## At 100,000 requests/s a site
+
+The target is a p99 under 10 ms with 5,000 buyers on each eight-core node, dilated. **It is missed.** The generator needs 25,580 open files for that and was allowed 20,000, so these runs have 3,800 buyers.
+They are single runs at different times, and "after" is `0e9dd0d6`, which has the round's other changes too. Every answer was right.
+
+| Dilated | Near writes' p50 / p99, ms | Client threads' µs | Busy |
+|---|---|---|---|
+| Before, beside compilers | 41 / 700 | 39.5 | 100% |
+| After, beside more compilers | 60 / unsent | 45.7 | 99% |
+| After, beside fewer; two nodes passed eight cores for a moment | 7.2 / 102 | 37.9 | 95% |
+| After, on cores of its own; the generator's two threads fell behind | Not valid | 32.1 | 79% |
+
+Side by side on a busy machine at 70,000, both builds filled their client threads at 56 µs. A run on a quiet machine, with `-- --threads 8`, is still to be made.
+
 ## What was not built, and wrong guesses
 
 - **The staged loop.** A prototype with its own codec and no defences had doubled a thread's rate, and I expected much of that from its stages. I had each connection yield after its read and before its write, so that a thread read all, routed all, and then wrote all.
-  That was 15% slower: each stage is one more visit to a connection that has left the cache. The prototype's connection had a few hundred bytes of state, where nghttp2, tokio and our own defences have some 8 KiB. A loop with its own `epoll` was not tried.
+  That ("Try serving HTTP/2 connections in stages", reverted) was 15% slower, probably since each stage is one more visit to a connection that has left the cache. The prototype's connection had a few hundred bytes of state, where nghttp2, tokio and our own defences have several KiB. A loop with its own `epoll` was not tried.
 - **Fewer system calls.** Two of the three are the `recv` and the `send`, and entering the kernel is under 1% of the thread. The rest is TCP, which `io_uring` would not spare.
 - **Allocations.** I expected the 28 to matter. The allocators were under 8% of a thread in batches, and 3% with a connection each.
 - **Writes ahead of snapshot reads.** At full size there is no pile to pass: a thread finds 1.2 requests each time that it wakes. Answers are already sent before a connection is read.
@@ -94,4 +109,4 @@ A crowd of light connections never gathers, since each thread checks a token for
 ## What stands in the way now
 
 With 5,000 connections the kernel is 27 to 36% of a thread, which is half of the aim by itself. nghttp2 is a fifth, routes and the reply a sixth, and tokio's tasks and readiness an eighth. No function has over 4%.
-A WebSocket, whose framing costs next to nothing, is only 15% cheaper there. So a codec of our own would not reach the aim either. That would take a connection whose whole state is a few cache lines, outside tokio, and calls that look up their class and method once rather than five times.
+A WebSocket, whose framing costs next to nothing, is only about 15% cheaper there. So a codec of our own would not reach the aim either. That would take a connection whose whole state is a few cache lines, outside tokio, and calls that look up their class and method once rather than five times.
