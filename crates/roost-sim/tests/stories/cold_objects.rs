@@ -1,6 +1,6 @@
 //! A site's first request for a nearby object, whose registrar is overseas.
 
-use roost_core::cluster::Slot;
+use roost_core::cluster::{Regions, Slot};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use crate::{get, holds, put, time_to_put};
@@ -94,7 +94,22 @@ fn a_first_request_for_a_far_object_waits_for_no_neighbour() {
     let (register, gateway) = (&overseas_ids(&sim, "far", 1)[0], sim.node("nyc9"));
     let registrar = sim.registrar(&register.key).unwrap();
     put(&mut sim, registrar, register, 1);
-    let first = time_to_put(&mut sim, gateway, register, 2);
+    // It goes by way of its holder, which passes it on.
+    let (map, mut regions) = (sim.map(), Regions::default());
+    regions.follow(map);
+    let holder = regions.holder(map, sim.site_of(gateway), &register.key).unwrap();
+    let one_way = |from, to| map.rtt(sim.site_of(from), sim.site_of(to)) / 2;
+    let way = one_way(gateway, holder) + one_way(holder, registrar);
+    let detour = way - one_way(gateway, registrar);
+
+    let turns = |sim: &Sim| sim.core(registrar).unwrap().context().counters.turns;
+    let (sent, turns_before) = (sim.now(), turns(&sim));
+    let call = sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+    assert!(sim.run_until(secs(1), |sim| turns(sim) > turns_before));
+    let ran_after = sim.now() - sent;
+    assert!((way..way + ms(1) / 2).contains(&ran_after), "{ran_after:?} for a way of {way:?}");
+    assert!(sim.wait_for(call).unwrap().answer.is_ok());
+    let first = sim.now() - sent - detour;
     assert!(first < time_to_put(&mut sim, gateway, register, 3) + ms(1), "{first:?}");
     sim.finish();
 }
