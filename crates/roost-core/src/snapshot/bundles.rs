@@ -1,7 +1,8 @@
 //! Carries the streams between leaders and holders in few packets.
 //!
-//! All that a leading node and a region say to each other passes through one node of that region,
-//! its *distributor*. So the leader sends one packet to the region, however many holders it has.
+//! Unless it is [heavy](super::way), all that a leading node and a region say to each other passes
+//! through one node of that region, its *distributor*. So the leader sends one packet to the region,
+//! however many holders it has.
 //! A distributor gathers what many leaders have for one holder, and what its holders have for one
 //! leader. It keeps nothing else and vouches for nothing, so any node can take its place.
 
