@@ -58,6 +58,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [crowds-that-watch](crowds-that-watch.md) | Read sets, a thread for watches, differences, resting copies and a beat for crowds |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
+| [priorities](priorities.md) | Ranks at the door, what a refusal costs, and the longer rounds that were taken back |
+| [one-flow-control](one-flow-control.md) | Four mechanisms fold into the window, and why the shard sends no number |
 | [rooms-in-the-node](rooms-in-the-node.md) | Seven rooms in a fixed order, and four crates split off |
 | [beside-one-release](beside-one-release.md) | Only 0.4.0 runs beside this release, and what stays for stored data |
 | [use-what-exists](use-what-exists.md) | Which hand-written parts a library replaced, and which it could not |
@@ -83,6 +85,10 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [stalled-watches](stalled-watches.md) | The gateway says when a watch cannot reach its object |
 | [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |
+| [typescript-on-sale](typescript-on-sale.md) | The example that people copy, and where a TypeScript call's time goes |
+| [fast-routes](fast-routes.md) | Routes run on every core |
+| [kept-connections](kept-connections.md) | `fetch` keeps its connections, and an effect can limit its runs |
+| [web-apis-from-the-host](web-apis-from-the-host.md) | Signatures, time zones and forms in the sandbox |
 | [sdk](sdk.md) | The shape of a class |
 | [answering-callbacks](answering-callbacks.md) | A call's record is written in two steps, so that a callback can answer it |
 | [lists-events-presence](lists-events-presence.md) | Following a list, broadcasts and presence are each a watch of one method |
@@ -99,6 +105,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [typescript-client](typescript-client.md) | Watches share one WebSocket, and a browser's calls stay on HTTP |
 | [call-cost](call-cost.md) | A busy client's calls move to a WebSocket, which no call waits for |
 | **Correctness** | |
+| [the-last-four-losses](the-last-four-losses.md) | Results are recorded, receivers tell their askers, and a node proves its answer by an echo |
 | [closing](closing.md) | A deadline waits for unfinished work |
 | [an-operators-word](an-operators-word.md) | Time that no clock measured needs an operator's word |
 | [shut-until-reconciled](shut-until-reconciled.md) | A restored tenant stays shut until it is reconciled |
@@ -153,6 +160,13 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
 | [where-the-time-goes](where-the-time-goes.md) | The full size beside its limit, by stage, machine and thread, before and after each large change |
+| [short-rounds](short-rounds.md) | Only packets wait for a rest, the node holds provisional replies, and what still fills a driver |
+| [far-links](far-links.md) | Far links get a thread and a beat, a full driver lends out its near ones, and copies cross once |
+| [work-off-the-driver](work-off-the-driver.md) | The driver steps no shard, and any shard thread steps any runner |
+| [one-reader](one-reader.md) | One place answers snapshot reads, under the one watchdog |
+| [hot-objects-apart](hot-objects-apart.md) | A hot object moves to a shard of its own within its site |
+| [runs-of-calls](runs-of-calls.md) | Calls of one object share a turn, and what a call still costs |
+| [cheap-door](cheap-door.md) | Flat headers and fewer client threads at work; the staged loop that lost |
 | [quiet-checkpoints](quiet-checkpoints.md) | Freed memory is kept for a minute, so that the next generation of rows reuses it |
 | [full-size](full-size.md) | 240 unchanged nodes on one machine, in dilated time |
 | [cost-of-the-six-rules](cost-of-the-six-rules.md) | The on-sale in one metro, before and after the rules |

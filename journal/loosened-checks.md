@@ -68,3 +68,15 @@ Another model, which had written none of them, read the tests that changed when 
 | The excuse for that wait in random stories | Wider than the rule. It asks that some keeper be far ahead, where nodes go by the earliest, and it passes clocks that are behind the logs, which nodes ignore. Only fixed stories would catch a needless wait there. |
 | The clean stops, the order after a power cut, and the restarts in mid-upgrade | Tighter, as said above. The ten restarts beside five builds that await admission are still left out. |
 | Two stubs in the console's tests | As strict. They now have the form of a node's answer, and no assertion changed. |
+
+## Tests that changed with the new threads
+
+A model that had written none of these changes read each.
+
+| Check | Verdict |
+|---|---|
+| `assert_closing`, and the story of a refusing timer | As strict. They expect the new `Closing` in place of `Unavailable`. |
+| An ask from before `finish-upgrade` | It expected the erasure of an object that was still owed an answer. It now ends before the upgrade, and a stricter twin follows it. |
+| A remembered read that outlives a write | Runs hid its planted bug, since three holds shared a turn. It now runs both as before and with the calls apart. |
+| Provisional replies; backlogs of followed entries; the mock of the guard on `fetch` | As strict. They follow a changed interface. |
+| A first request for a far object | **Its limit from end to end is 0.9 ms looser,** which is the way through the holder by the map. It had held only if the disks' dice fell well. A new check requires the turn within 0.5 ms of that way, where a wait for a neighbour takes 1.4 or more. |
