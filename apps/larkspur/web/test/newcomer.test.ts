@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { BrowserContext, Locator, Page } from "playwright-core";
-import { browser, FORBIDDEN } from "./browser.js";
+import { browser, FORBIDDEN, refuseAsNode } from "./browser.js";
 import { cluster, through, urlOf } from "./cluster.js";
 
 const PHONE = { width: 390, height: 664 };
@@ -107,7 +107,7 @@ test("a page that opens during an outage enters the shop once that is over", asy
 
 test("a chat line that fails is kept, and is posted once however often it is tried", async (t) => {
   const page = await enter(await newBrowser(t), `${urlOf(0)}/?sale=unsent`);
-  await page.route("**/post*", (route) => route.fetch().then(() => route.fulfill(FORBIDDEN)));
+  await page.route("**/post*", (route) => route.fetch().then(() => refuseAsNode(route, FORBIDDEN)));
   await page.getByLabel("Message").fill("anyone there?");
   await button(page, "Send").click();
   await page.locator("#unsent", { hasText: "anyone there?This may not have been sent" }).waitFor();

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
-import { browser, FORBIDDEN } from "./browser.js";
+import { browser, FORBIDDEN, refuseAsNode } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
 
 async function enter(sale: string, fragment = ""): Promise<Page> {
@@ -61,7 +61,7 @@ test("an order whose answer was lost is followed to its end, and the next is a n
 test("an order that an error has stopped is not offered as a purchase of other seats", async () => {
   const ann = await enter("stopped");
   ann.off("pageerror", assert.fail);
-  await ann.route("**/start*", (route) => route.fulfill(FORBIDDEN));
+  await ann.route("**/start*", (route) => refuseAsNode(route, FORBIDDEN));
   await buy(ann, "A1");
   await ann.getByText("Something went wrong").waitFor();
   await ann.unroute("**/start*");

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
-import { browser } from "./browser.js";
+import { browser, refuseAsNode } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
 
 async function enter(sale: string, buyer: string, node: number): Promise<Page> {
@@ -63,8 +63,7 @@ test("a buyer who holds too many seats is told that, and not that the seat is ta
   // Only a signed-in user is rationed, and under `roost dev` nobody signs in.
   const detail = "a user may hold 10 seats at once";
   const json = { code: "too_many_seats", detail, retryable: false, outcome: "not_applied" };
-  const refusal = { status: 409, contentType: "application/problem+json", json };
-  await ann.route("**/hold*", (route) => route.fulfill(refusal));
+  await ann.route("**/hold*", (route) => refuseAsNode(route, { status: 409, json }));
   await seat(ann, "A1", "free").click();
   await ann.getByText(`Sorry: ${detail}.`).waitFor();
 });
