@@ -41,8 +41,8 @@ pub struct ElectionTimer {
     at: Instant,
     /// Timeouts since it last knew a leader.
     attempts: u32,
-    /// When the first of those was.
-    first_attempt_at: Instant,
+    /// When the first of those in this term was.
+    first_attempt_at: Option<Instant>,
     /// The leader has been given more time since it was last heard.
     is_extended: bool,
 }
@@ -79,9 +79,14 @@ impl ElectionTimer {
         self.attempts = 0;
     }
 
+    /// After a split vote quicker members need their time again, or it would split the next too.
+    pub fn on_new_term(&mut self) {
+        self.first_attempt_at = None;
+    }
+
     /// Whether quicker members have had the time to elect one of them, and to say so.
     pub fn has_let_others_try(&self, now: Instant) -> bool {
-        now - self.first_attempt_at >= SILENCE
+        self.first_attempt_at.is_some_and(|at| now - at >= SILENCE)
     }
 
     /// Gives the leader more time, once, if the timer fires late: whatever held this node up may
@@ -96,8 +101,8 @@ impl ElectionTimer {
 
     /// Counts a timeout and sets the next. Returns whether the member should try to be elected.
     pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) -> bool {
-        if self.attempts == 0 {
-            self.first_attempt_at = cx.now.instant;
+        if self.attempts == 0 || self.first_attempt_at.is_none() {
+            self.first_attempt_at = Some(cx.now.instant);
         }
         self.attempts += 1;
         let is_prompt = |voter| !host.peers.votes_late(cx.now.instant, voter);

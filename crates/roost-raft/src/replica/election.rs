@@ -180,7 +180,10 @@ impl Replica {
         let is_late = host.peers.votes_late(now, candidate);
         if granted && (request.confirmed || !member.is_confirmed()) {
             self.timer.set(self.timer.at().max(now + member.exchange_time(cx)));
-            if request.last == last && !is_ahead && self.is_pre_voting() {
+            // A candidate that is far from all lets the others try first, so they must not wait for it.
+            let is_better_placed = is_late
+                && matches!(&self.role, Role::Campaigning(it) if !it.is_far_from_all(cx.me));
+            if request.last == last && !is_ahead && self.is_pre_voting() && !is_better_placed {
                 self.role = Role::LEADERLESS;
             }
         } else if !granted && self.leader(cx.me).is_none() && !is_late {
@@ -305,7 +308,9 @@ impl Replica {
         let can_take_over =
             self.member.is_confirmed() && self.member.can_stand(cx) && !host.view.draining;
         if successor == Some(cx.me) && can_take_over && term == own_term {
-            self.stand(cx, host, vec![leader], false);
+            // No pre-vote has shown whose votes it will need, and one of those may be slow.
+            let voters = self.member.state.electorate().into_iter().collect();
+            self.stand(cx, host, voters, false);
         } else {
             self.await_successor(cx, successor.filter(|&node| node != cx.me), Some(leader));
         }

@@ -191,6 +191,7 @@ impl Replica {
         self.member.enter_term(host, term);
         self.syncs_term_since.get_or_insert(cx.now.instant);
         self.voter.on_new_term();
+        self.timer.on_new_term();
         self.early.forget();
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_sim::{Seed, Sim, metros, ms, secs};
 
-use crate::known_bugs::setup::{nodes_in, register_in, takes_a_write_within};
+use crate::known_bugs::setup::{nodes_in, register_in, status_at, takes_a_write_within};
 
 fn slow_down(sim: &mut Sim, site: &str, round_trip: Duration) {
     let slow = sim.node(site);
@@ -81,4 +81,23 @@ pub fn fails_over_in_time_by_a_detour_of(round_trip_ms: f64, seed: u64) -> bool 
 #[test]
 fn a_shard_fails_over_in_time_by_a_long_detour() {
     assert!((0..5).all(|seed| fails_over_in_time_by_a_detour_of(220.0, seed)));
+}
+
+#[test]
+fn a_successor_waits_for_the_slow_vote_that_it_needs() {
+    for slow in ["nyc2", "nyc3"] {
+        let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        let (register, owner) = (register_in(&mut sim, "nyc1"), sim.node("nyc1"));
+        slow_down(&mut sim, slow, ms(500));
+        ["nyc4", "nyc5"].into_iter().for_each(|site| sim.crash(sim.node(site)));
+        assert!(takes_a_write_within(&mut sim, secs(5), owner, &register));
+        let (shard, _) = sim.holding_lease(&register.key).expect("it serves");
+        let term = |sim: &Sim| status_at(sim, owner, shard).expect("it is a member").term;
+        let before = term(&sim);
+        sim.drain(owner);
+        assert!(
+            sim.run_until(secs(5), |sim| sim.owner(&register.key).is_some_and(|it| it != owner))
+        );
+        assert_eq!(term(&sim), before.next(), "with {slow} slow");
+    }
 }
