@@ -101,7 +101,13 @@ fn begin(sim: &mut Sim, object: &ObjectKey, call: impl Into<Call>) -> ClientId {
 }
 
 fn read<T: DeserializeOwned>(sim: &mut Sim, object: &ObjectKey, call: Call) -> Result<T, String> {
-    let gateway = sim.any_gateway();
+    // A node that is lost for good stays down, and says nothing of the object.
+    let gateway = loop {
+        let gateway = sim.any_gateway();
+        if sim.is_up(gateway) {
+            break gateway;
+        }
+    };
     let response = sim.request(gateway, plain_request(object, Operation::Read(call)));
     let answer = response.and_then(|it| it.answer.ok()).ok_or(format!("{object:?} is silent"))?;
     Ok(serde_json::from_slice(&answer.result.expect("it refuses nothing")).expect("its type"))
