@@ -1,22 +1,22 @@
 # Trying the new threads
 
 A model that wrote none of it tried the new threads, runs of calls, the door and the priorities on real processes. It used debug builds of 5 to 15 nodes, most with 8 cores and most in two metros or more, on one overloaded machine.
-**It found no loss, wrong answer, crash or hang.** That took 70 minutes, so it shows no more than the table does.
+**It found no loss, wrong answer, crash or hang.** That took 75 minutes, so it shows no more than the table does.
 
 ## What was run
 
-The outside checker recorded 1,446,993 calls in 47 runs, beside 312 kills (178 with a power cut), 319 pauses, 179 partitions, 111 bad disks and 61 clock steps.
-421,708 of the calls were on 3e89de8f, or on 0830a960, which has the same nodes. The rest were on d24f5cf4, e869184c, and two merges of the branches that became it.
+The outside checker recorded 1,882,395 calls in 54 runs, beside 431 kills (283 with a power cut), 403 pauses, 232 partitions, 137 bad disks and 61 clock steps.
+435,402 of the calls were on 0ed994d9, after the last change to elections, and every check held for those. 421,708 were on 3e89de8f, or on 0830a960, which has the same nodes. The rest were on d24f5cf4, e869184c, and two merges of the branches that became it.
 The checker caught all its forgeries, and syncs that lie still fail it.
 
 | Promise | How it was tried | Outcome |
 |---|---|---|
 | A run is as its calls one by one | Bursts of up to 600 calls to one object, in Rust and TypeScript, over WebSocket, HTTP/2 and pipelined HTTP/1.1. They had repeats, rival keys, refusals, panics, timers, and slow and hung handlers. Each answer says what its handler found, which must be a state of the object's final history | Held, through moves, deploys and faults. A breakpoint showed that runs formed |
-| Three sites sync first | The disks of all sites but two hung, 132 times. Some hangs ended in a power cut that emptied those two | None of 8,061 writes that were sent in a hang showed before its end |
+| Three sites sync first | The disks of all sites but two hung, 174 times. Some hangs ended in a power cut that emptied those two | None of 9,613 writes that were sent in a hang showed before its end |
 | `not_applied` is true, and no rank starves | Floods of each priority, and users who lack the right to a high method | Held. 99% of high calls were served, 34% of plain ones and 26% of low ones |
 | The door takes what it took | 246 odd requests, whole and in pieces, to this build and to 0.4.0. Then 22,675 mutations of them, beside checked calls | The same statuses, and no panic |
-| Tenants share no connection, and `fetch` repeats nothing | 31,548 routes of three tenants called a mock that drops, delays and closes, beside kills | Held, and so did effects' limits |
-| A rolling upgrade | Three from 0.4.0, with both releases under faults, and `finish-upgrade` too | Held |
+| Tenants share no connection, and `fetch` repeats nothing | Three tenants' routes answered 31,548 requests beside kills, and called a mock that drops, delays and closes | Held, and so did effects' limits |
+| A rolling upgrade | Four from 0.4.0, with both releases under faults, and `finish-upgrade` too | Held |
 | The TypeScript on-sale | The guide's commands. Then 7,099 buyers in two runs, beside kills and a bank that loses answers | Each seat and cent was right |
 | Earlier losses stay closed | Their 15 scripts | All hold |
 
