@@ -215,16 +215,26 @@ fn a_leader_finds_a_damaged_file_and_its_times_are_no_longer_listed() {
         let (mut sim, mut backup, _) = backed_up_cluster();
         let shard = ShardId(0);
         let files = |backup: &ContinuousBackup, it| at_once(backup.store.all_under(it)).unwrap();
-        // It ends once a log file follows the last base.
+        // It ends once a log file follows the last base, and all shards have shipped past that base.
         let shipped = loop {
             let core = sim.core(sim.node("nyc1")).unwrap();
             let stamp = stamp_of_view(&core.shards().storage().shard_view(shard));
             let (bases, logs) = (files(&backup, "shards/0/bases"), files(&backup, "shards/0/log"));
             ship_for(&mut sim, &mut backup, ms(500));
-            if bases == files(&backup, "shards/0/bases") && logs != files(&backup, "shards/0/log") {
+            // A base is named by its run, and then its time.
+            let micros = bases.last().unwrap().split('-').nth(1).unwrap().parse().unwrap();
+            let later = Window { from: Moment(micros).plus(ms(1)), to: Moment::END };
+            if bases == files(&backup, "shards/0/bases")
+                && logs != files(&backup, "shards/0/log")
+                && !at_once(backup.reader().coverage(later)).unwrap().windows.is_empty()
+            {
                 break stamp;
             }
         };
+        // A leader reads back only its last base, and a reader would go by an earlier one.
+        for earlier in ["shards/0/bases", "shards/0/parts"].map(|it| files(&backup, it)) {
+            at_once(backup.store.delete(earlier[..earlier.len() - 1].to_vec())).unwrap();
+        }
         let mut scrubber = Scrubber::default();
         let mut wants_base = || {
             let upkeep =
