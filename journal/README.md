@@ -144,6 +144,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [surge-drill](surge-drill.md) | Three times the capacity with a site lost: every run, and the clients for which it still fails |
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
+| [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes. [Its changes to the outside checker](patches/outside-checker.patch) |
 | [trying-the-six-rules](trying-the-six-rules.md) | What models that wrote none of the rules found on real processes |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |

@@ -54,3 +54,52 @@ So the work went to the driver's round, to everything else that the driver did, 
 |---|---|---|---|---|
 | Release 0.4.0 | 5.6 | 14.0 | 2.3 / 8.0 | 213 µs, 1,854, 1.43 |
 | 4339ca8d | 5.5 | 12.9 | 2.3 / 6.9 | 208 µs, 1,844, 1.45 |
+
+## After it (3e89de8f)
+
+Seed 1, over 3 s with checkpoints, on twelve cores beside a few compilers. It compares with the last table above. Seed 1 is the one that the work was steered by.
+
+| Near writes, ms | p50 | p99 |
+| --- | --- | --- |
+| Measured | 4.5 | 9.2 |
+| The limit: best path, a sync, five wake-ups | 3.9 | 7.8 |
+| Beyond the path | 1.2 | 3.1 |
+
+| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
+| --- | --- | --- | --- | --- |
+| A near write, by its owner | 4.13 / 6.01 | 4.86 / 8.77 | 8.51 / 10.75 | lis1 / lon6 |
+| Follower reports | 0.62 / 1.40 | 0.67 / 1.80 | 0.89 / 3.40 | lon6-0 / syd5-0 |
+| Gateway awaits copies | 0.87 / 1.90 | 1.20 / 2.50 | 2.60 / 3.60 | osa3-0 / syd5-0 |
+| Gateway sends | 0.21 / 0.50 | 0.23 / 0.55 | 0.25 / 0.76 | tyo5-0 / lon6-0 |
+| Owner replies | 0.93 / 6.20 | 1.30 / 13.01 | 49.02 / 160.13 | hnl1-0 / syd4-0 |
+| Packet waits | 0.04 / 0.27 | 0.04 / 0.33 | 0.07 / 0.90 | ams1-0 / ams1-0 |
+| Round is held up | 0.00 / 0.12 | 0.00 / 0.16 | 0.00 / 0.36 | yyz5-0 / tyo7-0 |
+| Round works | 0.07 / 0.44 | 0.08 / 0.48 | 0.15 / 0.52 | lon6-0 / lon1-0 |
+| Sync | 0.34 / 0.50 | 0.35 / 0.54 | 0.37 / 0.70 | tyo7-0 / syd2-0 |
+
+| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The calmer 90% | client | 0.50 | 35% | 3% | 1% | 0% | 1% | 60% |
+| The calmer 90% | copies | 0.09 | 8% | 0% | 0% | 0% | 0% | 91% |
+| The calmer 90% | driver | 0.71 | 61% | 4% | 1% | 0% | 4% | 29% |
+| The calmer 90% | far-links | 0.06 | 5% | 1% | 0% | 0% | 0% | 94% |
+| The calmer 90% | near-links | 0.09 | 22% | 5% | 2% | 0% | 2% | 69% |
+| The calmer 90% | shard | 0.34 | 9% | 0% | 0% | 0% | 0% | 91% |
+| The busiest 3 | client | 1.19 | 32% | 3% | 0% | 0% | 1% | 64% |
+| The busiest 3 | copies | 0.24 | 24% | 0% | 0% | 0% | 0% | 76% |
+| The busiest 3 | driver | 0.74 | 69% | 1% | 0% | 1% | 4% | 26% |
+| The busiest 3 | far-links | 0.20 | 14% | 5% | 1% | 0% | 0% | 80% |
+| The busiest 3 | near-links | 0.49 | 37% | 7% | 3% | 0% | 3% | 51% |
+| The busiest 3 | shard | 1.41 | 34% | 0% | 0% | 0% | 1% | 65% |
+
+A request took 233 µs of processor time, 1,464 bytes and 1.79 packets. 0.38% of near writes missed 10 ms, where 7.2% had.
+
+**The p99 is 1.4 ms above the limit, where it was 5.1.** No thread is full: the busiest is at 85%. A calm node still waits for work in most of its threads.
+
+**The last ones are the same two owners,** `lon6` and `tyo7`, with 98% of the misses. They lead the two hottest sales, and nine misses in ten had a slow link.
+
+What stands in the way:
+
+- **Rests.** A write waits for a batch at its gateway (0.2 ms), its owner and a follower. Halving them gains under 0.2 ms, for half as many packets again: see [short rounds](short-rounds.md).
+- **Packets.** They rose by a quarter, and they cost far more between real machines. There the gain [is not yet shown](separate-machines.md#questions-for-the-redesigned-threads).
+- **Slack.** Hot owners' drivers and link threads are 67 to 83% busy, so work that is 1.6 times dearer would fill them. That, twice the load and the rough on-sale have not been run on this build.
