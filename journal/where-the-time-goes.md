@@ -103,3 +103,7 @@ What stands in the way:
 - **Rests.** A write waits for a batch at its gateway (0.2 ms), its owner and a follower. Halving them gains under 0.2 ms, for half as many packets again: see [short rounds](short-rounds.md).
 - **Packets.** They rose by a quarter, and they cost far more between real machines. There the gain [is not yet shown](separate-machines.md#questions-for-the-redesigned-threads).
 - **Slack.** Hot owners' drivers and link threads are 67 to 83% busy, so work that is 1.6 times dearer would fill them. That, twice the load and the rough on-sale have not been run on this build.
+
+**Two fresh seeds on an EPYC gave 10.04 and 9.84 ms,** against the release's 18.3 and 1,359 in turn: see [benchmarks](../docs/benchmarks.md#the-full-size-dilated). A third pair did not run.
+Work was dearer there. The canary, which is the release in every run, cost 248 and 250 µs beside this build and 236 and 229 beside the release, where a quiet Xeon gives about 200.
+More drivers then lent their links, which took 41 to 46 µs a request, and the busiest link threads were 95 to 98% busy. So that thread is the next to fill, and processor time was 1.3 times the release's.
