@@ -18,6 +18,8 @@ pub struct Booth {
 #[class]
 impl Booth {
     pub fn browse(&mut self) {
+        // Or a fast machine would serve the whole flood, and refuse nothing.
+        std::thread::sleep(std::time::Duration::from_micros(50));
         self.served.update(|served| *served += 1);
     }
 
