@@ -24,3 +24,12 @@ We expected repetition to be most of the excess. It was not: the internals lost 
 They will get shorter only as the product gets fewer special cases. The longest lists of those are for changing a stored type, restoring, clocks, and shares of a node's memory.
 
 So the aim of 45,000 words was missed. The manual has 55,000: 2,900 in the guide, 17,200 in operations, 20,800 in the reference, 10,200 in the internals, and 4,000 in the index, benchmarks and known issues.
+
+## The second cut
+
+The manual grew again, to 72,839 words, and had to be under 50,000. This time we gave up the rule that every number a user can run into stays.
+The manual keeps each promise, command, option, header, code and format, and states a list of cases as the one rule behind it.
+The cases themselves, and the mechanism that only a maintainer needs, moved word for word to [`details/`](details), one file for each subject.
+
+*Member* now means only a node of a shard, and a value has *properties*. A *release* is only a deployed app, and Roost itself has versions. A *promise* is only what Roost guarantees.
+Error messages and the code still have the older uses.
