@@ -33,3 +33,6 @@ The cases themselves, and the mechanism that only a maintainer needs, moved word
 
 *Member* now means only a node of a shard, and a value has *properties*. A *release* is only a deployed app, and Roost itself has versions. A *promise* is only what Roost guarantees.
 Error messages and the code still have the older uses.
+
+Without the benchmarks, the pages went from 70,657 words to about 44,500. The internals lost half. The known issues lost three fifths, since design limits and cases with no safe fix moved to the pages that they limit.
+The guides were left alone: they are mostly code that CI runs.

@@ -36,40 +36,6 @@ With `--typescript`, the load goes to the classes of the TypeScript on-sale, and
 
 It deploys that app first, which needs the right to deploy but no Node.js, and leaves it there. It replaces no app: your own copy of the on-sale takes the load as it is, and any other app stops the run.
 
-## The on-sale
-
-Buyers use the classes of Larkspur, the example shop.
-
-| Part | Definition |
-|---|---|
-| Rate | 2,000 requests/s for each node is peak, and the default |
-| Objects | Four for each request a second, made beforehand. One in twenty belongs to a sale (a seat map, a queue and a chat); the rest are carts |
-| Popularity | The ten busiest take 20% of requests. The rest follow a Zipf law, sales before carts |
-| Buyers | From 40 million ids. 90% of a sale's enter in its metro and 10% on other continents. A cart is used from one site |
-| Writes | 25% of requests. 5% of them create an object: a cart with a minted id, or one time in five a chat with a plain id |
-| Seats | One hold in ten races for a seat just asked for. 200 ms after a granted hold, 80% of buyers buy and 10% release |
-| Reads | Snapshots for 90% of seat map reads, half of queue reads and all chat reads. The rest go to the owner |
-| Slow links | 1% of links, rounded up, take 200 ms. They are redrawn every 3 s. Each has one chance in three of being aimed at one of the four busiest sites' two nearest neighbours, so eight at most are |
-
-## The rough on-sale
-
-`--rough` is the same job on a worse network, with less helpful clients. `chaos`, `site-loss` and `surge` take it too.
-
-```sh
-TOPOLOGY=topologies/rough-30.json scripts/bench on-sale --rough --rate 20000
-scripts/draw-topology --sites 60 --seed 7 > drawn.json     # another such topology
-```
-
-| Part | Definition |
-|---|---|
-| Topology | Metros of any size. 8% of links are poorly peered, so that a third site is quicker |
-| Links | Each packet is late by an exponential jitter with a mean of 0.15 ms, unless it crosses real machines. One in 1,000 is lost, and holds up its link for a round trip and 2 ms |
-| Ids and keys | Every id is plain, no client sends a hint, and each write has a fresh idempotency key |
-| Buyers | 80% of a sale's enter in its metro, 10% elsewhere on its continent and 10% overseas. One request in twenty for a cart enters at another site of its metro |
-| Visitors | 15% of requests, six to a visit, on an id that nothing has touched. The first is a read, a refusal, a write that changes nothing or a real write, and one time in twenty it comes from overseas. Half of the visitors only read |
-| Openings | A sale lasts 50 minutes on average, and one of the four busiest is always replaced. The new one is set up from overseas 1 to 15 s before. For 5 s, those that have just opened share 3% more of all requests |
-| Length | 60 s, so that holds expire and checkpoints happen |
-
 ## The stadium
 
 ```sh
@@ -131,19 +97,6 @@ Give the generator a core for each 40,000 requests/s, and one more, or it falls 
 
 Real buyers have a connection each, which costs both ends more. `--browsers 3000` gives each node that many, each with an open file in the generator.
 Only a production cluster has TLS and reads tokens. `SECURE=1` starts one, which emulates no distance, so give it `one-room.json` and `--slow-links 0`.
-
-## Where a write's time goes
-
-With `--trace` the report also times these steps, by `GET /v1/admin/trace`, for all nodes and for the five busiest owners.
-`--trace-warmup` traces only the last second of the warm-up, so that the figures do not pay for it.
-
-- **write owned here, or elsewhere:** from when the gateway's core takes a write until it answers. A client also waits for HTTP and the generator.
-- **gateway sends**, **to owner and back**, **gateway awaits copies:** the three parts of a write owned elsewhere.
-- **owner replies:** the owner's queue, turn and own sync.
-- **follower reports:** from taking entries until telling a gateway of their sync.
-- **sync:** from asking for one until hearing that it is done.
-- **packet waits:** from a packet's arrival until its node takes it. This is known only on one machine.
-- **round works**, **round is held up:** the processor time of a thread's round, and its waits for a core, a lock or the cadence.
 
 ## In the simulator
 

@@ -42,3 +42,39 @@ In a browser, calls go by `fetch`. In Node, a client that keeps calling moves to
   To keep every call on HTTP, pass `fetch`. Replacing the global `fetch` after importing the client, as mocks do, has the same effect.
 
 In `clients/typescript`, `npm run bench -- ../../target/release/roost` prints the CPU time of a call, at the client and at its gateway.
+
+## The Rust client
+
+`next` never returns a result that is older than what the client has seen, and is safe to drop, as in `select!`.
+
+A watch that returns nothing may have nothing to report, or may be cut off. `watch.status()` tells which. It works like Tokio's `watch::Receiver`, and another task can keep it.
+
+| `WatchStatus` | When |
+|---|---|
+| `Starting` | No result has come yet |
+| `Current` | The first result has come, or a stall is over, even if the object has not changed |
+| `Stalled` | The node says so, the connection is lost, it has brought no proof from the last 5 s, or for 2 s all results have been behind the session |
+
+So a watch is `Stalled` from the moment that its machine wakes from sleep, and while its runtime is blocked. On a link too slow for its updates it stays so, and returns ever older results.
+
+A frozen gateway closes no connection. So the client learns how long each gateway's answers usually pause, and after three times that long it probes the others.
+If one answers, the waiting calls go there, under the same keys. A busy client near its gateway leaves a frozen site in about 15 ms, and a new client in 0.75 s. A call of over 4 KB stays up to a second longer, and a `request` with a body of over 2 MiB for at least 6 s.
+
+Watches follow 250 ms later, and do not move back. In a client that makes no calls, they leave after 6 to 9 s.
+
+### A slow link
+
+While an answer is still arriving, each part of it renews the 6 s of all calls at that gateway. An upload gets a second more for each 16 KB, up to 30 s. Neither extends `patience`.
+
+With `Auto`, watches and the first calls go by HTTP/2. A client that keeps calling opens a WebSocket, where small calls cost both ends less. If that cannot open, calls stay on HTTP/2.
+A gateway that lacks HTTP/2, as many proxies do, is called by HTTP/1.1.
+
+Even with `WebSocket`, a call or watch goes by HTTP if it is over 256 KiB, names a birth site, or has a key with anything but visible ASCII.
+
+`cargo run --release -p roost-client --features clap --example call_cost -- --dir .roost` prints the CPU time of a call by
+protocol and size, at the client and at its gateway.
+
+## Memory
+
+The client reuses its idempotency keys, so an object keeps only as many records for it as it had writes in flight at once.
+It remembers an object's version until every snapshot must have it, or for as long as it is watched. Past 262,144 objects in 3 s, snapshot reads of the rest go to their owners.

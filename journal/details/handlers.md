@@ -67,3 +67,26 @@ and the route answers 503 after 4 s without running. A keyed write's outcome is 
 An effect's timeout cannot end a run that blocks. The node waits for it, starts no second run, and names the handler in `roost_stuck_threads`.
 
 Tasks that handlers start with `tokio::spawn` must not block. They share one thread with the sockets and timers of that effect or route, and in a large app of others too.
+
+## Whom a crash blocks
+
+- One in a task or a thread that an effect or a route has started: That compiled-in handler, for every tenant. Deployed ones of its name run on
+
+**A caller's crashes block that caller:** a user, a server's token, or a visitor's address. For other callers, only each one's first crash of a handler counts in that table, and a single call is blocked once it has counted for two callers.
+Users' crashes count only against users, and visitors' only against visitors. The stack overflows and aborts of the first six of either count against nobody else.
+More of them can block the rest.
+
+A trusted call counts as its route's caller's, and a watch that crashes as it starts as its watcher's. That one call is blocked for everyone.
+All other work counts in full, since Roost cannot tell who is behind it: running watches, timers, messages, callbacks and effects. A server that calls for many people is one caller, and so are all visitors behind a proxy that is not among the `trusted_proxies`.
+
+For a route, the first 256 bytes of the path count as the object, and the query and body as the arguments.
+
+After a stack overflow or an abort, it first serves on for 5 s, and 5 s more for each neighbour that crashed just before it. It then hands over its shards, and restarts once they can spare it.
+If it hangs meanwhile, it restarts within 5 s and its shards fail over. After a bad address or instruction, or `exit()`, it restarts at once, since its memory cannot be trusted.
+
+- A crash on a thread that a method or `main` has started, or that the app has named, blocks nothing and ends its node. So does one in a spawned task or thread, past the first 56 compiled-in effects and
+  56 routes that a node runs, or fewer if it may open under 8,192 files.
+- A thread that several handlers share, as in Rayon's pool, counts as the effect's or route's that started it.
+- Nodes that restart at once do not take turns. If a watch or a route uses a bad address on three members of a shard together, the shard waits for their restarts.
+  A client that sends such a request to several gateways at once does that too. One that waits for each answer restarts only the first.
+- Under a limit on address space, an allocation that fails is blamed on the work that asked for it, whatever used the rest.

@@ -41,3 +41,19 @@ If the disk has no room for both, the node catches up once it is deleted. A `set
    **Don't, if three nodes of a shard were restored from copies.** It could then serve objects that have left it, and sell a seat twice. Step 2 takes the same risk for the shards of a metro that is down. If it leaves a shard only three members, one old disk is enough, so it then needs this flag too.
 
 None of these commands needs a shard to serve. `declare-lost` checks every shard. `recover --without` checks only those that it would help, so it works while another metro is down. Neither changes anything if it refuses:
+
+## Why some limits have no fix
+
+- With a site dead, two more members that crash together stop their shard until the site returns or `roost recover` is run, even if their disks are intact. If they rebooted, no safe fix exists: the two cannot be told from old copies, and the dead site may hold a write's only other copy.
+- With two of a shard's members dead, even a clean restart of a third stops it until one returns or `roost recover` is run. After a reboot, no safe fix exists: it looks like a restored folder.
+- A compiled-in method with sixteen turns that never return runs no more on that node until it restarts. Nor does a call that has hung there eight times, or any for a user who has lost it four threads. A task that a handler spawns, and that blocks, holds up that effect or route on its node. Rust cannot stop a thread.
+- After a whole import is killed, its tenants stay shut, and exports fail, until it is run again. No safe fix exists: their work would run beside objects that are missing.
+- A timer, a message or a callback whose handler never returns holds its object, under each later owner too, until the code is fixed or an operator runs `roost block`. No node can tell it from a slow one, which calls must not pass.
+- Two calls of one server that crash with different arguments block the method on that object for that server, whoever they were for. No fix exists: nothing tells its people apart.
+- A compiled-in route that uses a bad address, or calls `exit`, restarts every node to which a client sends the request at the same time. No node can warn the others before it has crashed.
+- A shard of which three members restart waits while any other is stopped or cut off, until `roost recover --without-audit` is run. After reboots, no safe fix exists: it looks like three old disks.
+- During a trial, a route with no declared `body` gets 503 if its body has a new member's name for another purpose. No safe fix exists, so declare the body.
+- While the visitors' share of memory is full, a reader that takes nothing from the network for 10 s can be closed. No safe fix exists: it looks like one that has stopped.
+- On a nearly full disk, keyed deletes of ids that have nothing get 429 after about 1,500 in a shard within 15 minutes. No safe fix exists: their keys take room, and without one a repeat could delete later data.
+- `roost declare-lost --force` gets 503 from nodes that have restarted and can reach fewer than two peers. No safe fix exists: they cannot tell a removed admin key from a good one.
+- While slow links leave a site no two others nearby, its owner reads are as late as its writes. No safe fix exists: the others may have a new leader.

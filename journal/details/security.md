@@ -4,7 +4,7 @@ This is how it worked at `adbfe750`, when these details [left the manual](../sho
 
 ## Keys
 
-| `iat` | `roost token` sets it. Once a removed tenant has been added again, its tokens must be from after that by the clock that ran `tenant set`, unless its own key signs them. |
+- `iat`: `roost token` sets it. Once a removed tenant has been added again, its tokens must be from after that by the clock that ran `tenant set`, unless its own key signs them.
 
 No tenant's key signs for admins or deployers. A key is refused if its `use`, `alg` or `key_ops` says that it is for something else.
 
@@ -12,7 +12,7 @@ No tenant's key signs for admins or deployers. A key is refused if its `use`, `a
 
 None of this interrupts service. Each step can be run again if it stops halfway. Only one `roost certs` uses the operator's folder at a time.
 
-| The authority, which lasts ten | `roost certs new-authority`, give the new `operator/trusted.pem` to clients, then `roost certs renew`. Until then `operator/earlier-authorities/` keeps the old key, for `certs reissue`. |
+- The authority, which lasts ten: `roost certs new-authority`, give the new `operator/trusted.pem` to clients, then `roost certs renew`. Until then `operator/earlier-authorities/` keeps the old key, for `certs reissue`.
 
 A node that has just started may have outdated keys, so it answers tokens with 503 until it has heard from two peers or read the cluster's configuration. `roost status` works meanwhile.
 When an authority is dropped, each node closes its links, and its peers must show their certificates again.

@@ -55,3 +55,22 @@ No clock need be right, but setting the client's forward can stall a watch until
 - After a site is lost, a node that watches its objects and makes no call to them can show a change about 0.5 s later than calls do.
 
 - In a metro of over five sites, a session that keeps writing a busy object reads it from another node, unless its own is a member of the object's shard.
+
+## Events and presence
+
+In a TypeScript app, an entry counts as at least 32 bytes for each value in it.
+
+- while it reconnects, for up to 1.5 s after a failover, and for two round trips after the object has moved. The first use of a plain id may move it, but that turn's own events are sent;
+- if a transient call was held up and had to be tried again, and began before the topic's present owner had a listener. For a keyed call with no stamp, that reaches 5 s further;
+- if it falls over a second, or 32 KiB, behind;
+- if over 64 KiB wait at the owner. That sends a batch every 10 ms at most, and less often to keep a topic under 5,000 packets and 10 MB a second over all nodes.
+
+An event has at most 4 KiB, and a turn's events 64 KiB, counting 16 bytes more for each. Past either, the turn fails with 413.
+A node with listeners reads the topic's method at the owner every 1.5 s, and before a new listener starts. That listener gets no event that an earlier release of the app made.
+
+- `on_leave` fails, or a deploy has removed it: It is kept under the name `~presence`, as it is if you block it. If the visitor returns first, they have never left
+- A deploy removes the method by which they joined: `on_leave` still runs as each leaves. So remove that in a later deploy
+
+The count is kept in rows and timers of the object whose names begin with `~`. Each node with visitors writes to the object every 2 s, so it does not expire meanwhile. Those writes draw it nowhere. The method cannot leave its answer to a callback.
+
+On a WebSocket, any frame is a sign of life, such as the pong that libraries send by themselves. An event stream carries nothing back, so its `Accept` must have `renewals=on`, or it gets 400 `renewals_needed`.
