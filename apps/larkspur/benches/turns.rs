@@ -29,6 +29,7 @@ impl Object<'_> {
             id: "a",
             call,
             caller,
+            claims: None,
             time,
             version: 0,
             schema: None,

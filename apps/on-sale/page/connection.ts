@@ -1,16 +1,17 @@
 // Who is buying at which sale, and the warning beside Buy while the shop is out of reach.
 
-import { Roost, RoostError, type WatchOptions } from "roost-client";
+import { nearestFirst, Roost, RoostError, type WatchOptions } from "roost-client";
 import type { Api } from "./api.js";
 import { element } from "./document.js";
 
-/** The nodes' URLs, nearest first. The page's build fills them in. */
+/** The nodes' URLs. The page's build fills them in. */
 declare const GATEWAYS: string[];
 
 const PAUSE_MS = 1_000;
 
 // `roost dev` asks for no token. In production, pass the user's as `token`, and take `buyer` from it.
-export const roost = new Roost<Api>({ gateways: GATEWAYS, timeoutMs: 8_000 });
+// Until they have signed in, a client with no token can watch the hall's chart.
+export const roost = new Roost<Api>({ gateways: await nearestFirst(GATEWAYS), timeoutMs: 8_000 });
 sessionStorage.buyer ??= crypto.randomUUID();
 export const buyer: string = sessionStorage.buyer;
 export const sale = new URLSearchParams(location.search).get("sale") || "night-herons";

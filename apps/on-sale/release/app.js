@@ -431,7 +431,8 @@ Content-Type: ${type2}\r
       return this.status < 300;
     }
     clone() {
-      return Object.assign(new _Response(this[content], this), { url: this.url });
+      const { status, statusText, headers, url } = this;
+      return Object.assign(new _Response(this[content], { statusText, headers }), { status, url });
     }
   };
   var REDIRECTS = [301, 302, 303, 307, 308];
@@ -450,7 +451,7 @@ Content-Type: ${type2}\r
         if (error !== void 0)
           throw new TypeError(`fetch failed: ${error}`);
         const { status, statusText } = head;
-        const response = Object.assign(new Response(body, { status, statusText }), { url });
+        const response = Object.assign(new Response(body, { statusText }), { status, url });
         receive(response, head.headers);
         if (request2.redirect !== "manual" && REDIRECTS.includes(response.status)) {
           throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
@@ -1128,6 +1129,9 @@ Content-Type: ${type2}\r
     get caller() {
       return host.fact("caller");
     },
+    get claims() {
+      return host.fact("claims");
+    },
     get version() {
       return host.fact("version");
     },
@@ -1234,7 +1238,7 @@ Content-Type: ${type2}\r
     },
     mintId: () => host.mintId()
   };
-  for (const name of ["params", "caller", "site", "clientAddress"]) {
+  for (const name of ["params", "caller", "claims", "site", "clientAddress"]) {
     defineLazily(edge, name, () => part(name));
   }
   function respond(response) {
@@ -1499,7 +1503,7 @@ Content-Type: ${type2}\r
       if (this.isReserved(order, seats2)) this.free(buyer2, seats2);
     });
     /** Held seats include the reserved ones. */
-    counts = read2({ allow: "users" }, () => {
+    counts = read2({ allow: "anyone" }, () => {
       const { taken, sold } = this.totals.get();
       return { free: (this.terms.get()?.seats ?? 0) - taken, held: taken - sold, sold };
     });
@@ -1510,9 +1514,9 @@ Content-Type: ${type2}\r
       if (!claim) return { state: "free", buyer: null };
       return { state: claim.state === "sold" ? "sold" : "held", buyer: claim.buyer };
     });
-    /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. */
+    /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. It needs no sign-in. */
     chart = read2(
-      { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "users" },
+      { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "anyone" },
       ({ first, count }) => {
         const end = Math.min(first + count, this.termsFor([first]).seats);
         const letters = new Array(end - first).fill(".");

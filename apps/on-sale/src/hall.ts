@@ -92,7 +92,7 @@ export class Hall {
   });
 
   /** Held seats include the reserved ones. */
-  counts = read({ allow: "users" }, () => {
+  counts = read({ allow: "anyone" }, () => {
     const { taken, sold } = this.totals.get();
     return { free: (this.terms.get()?.seats ?? 0) - taken, held: taken - sold, sold };
   });
@@ -105,9 +105,9 @@ export class Hall {
     return { state: claim.state === "sold" ? "sold" : "held", buyer: claim.buyer };
   });
 
-  /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. */
+  /** A letter for each seat of a section: `.` is free, `h` held and `s` sold. It needs no sign-in. */
   chart = read(
-    { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "users" },
+    { args: { first: seat, count: t.int({ min: 1, max: LARGEST_CHART }) }, allow: "anyone" },
     ({ first, count }) => {
       const end = Math.min(first + count, this.termsFor([first]).seats);
       const letters = new Array<string>(end - first).fill(".");

@@ -42,6 +42,14 @@ test("a buyer holds nothing before their turn, and then no seat that is taken", 
   assert.equal(await hall.chart({ first: 0, count: 100 }), "hh.h......");
 });
 
+test("a visitor sees which seats are free, and not who has the others", async () => {
+  await using sale = await openSale();
+  const hall = sale.world.visitor().object("hall", "show");
+  assert.equal(await hall.chart({ first: 0, count: 4 }), "hh..");
+  await assert.rejects(hall.seat({ seat: 0 }), { code: "forbidden" });
+  await assert.rejects(hall.mine({ buyer: "" }), { code: "forbidden" });
+});
+
 test("a user cannot act for another, skip the line or skip the payment", async () => {
   await using sale = await openSale();
   const bob = sale.world.user("bob");

@@ -5,7 +5,7 @@ import { writeJson } from "./json.js";
 import type { HttpRequest, Request } from "./request.js";
 
 /** A longer write is not sent just to be refused with the time. */
-const SMALL_WRITE_LENGTH = 16 << 10;
+export const SMALL_WRITE_LENGTH = 16 << 10;
 /** Proxies often refuse a URL of over 8 KiB. */
 const MAX_URL_ARGUMENTS_BYTES = 6 << 10;
 /** A frame delays those behind it, and one of over 2 MiB would close the socket. */
@@ -112,7 +112,11 @@ export function deletion({ path }: Target, write: Write): Request {
 }
 
 /** The query repeats each header, since a proxy may drop those that it does not know. */
-function headOf(path: string, write: Write, stamp: bigint): Pick<HttpRequest, "path" | "headers"> {
+export function headOf(
+  path: string,
+  write: Write,
+  stamp: bigint,
+): Pick<HttpRequest, "path" | "headers"> {
   const { key, sequence, birthSite } = write;
   const headers: Record<string, string> = {};
   const query = new URLSearchParams();
@@ -124,8 +128,8 @@ function headOf(path: string, write: Write, stamp: bigint): Pick<HttpRequest, "p
   if (sequence !== undefined) add("idempotency-sequence", "roost-sequence", String(sequence));
   add("roost-stamp", "roost-stamp", String(stamp));
   if (birthSite !== undefined) add("roost-birth-site", "roost-birth-site", birthSite);
-  if (path.includes("%2F")) query.set("roost-path", path);
-  return { path: `${path}?${query}`, headers };
+  if (path.includes("%2F") && path.startsWith("/v1/")) query.set("roost-path", path);
+  return { path: `${path}${path.includes("?") ? "&" : "?"}${query}`, headers };
 }
 
 /** `fetch` sends each character of a header as one byte, and a node reads UTF-8. */

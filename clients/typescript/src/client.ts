@@ -5,11 +5,12 @@ import { type Fetch, Http } from "./http.js";
 import { optional, optionsOf } from "./inputs.js";
 import { type IdPage, type ListOptions, listing } from "./list.js";
 import { type Connection, type Method, type Methods, mintId, ObjectHandle } from "./object.js";
+import { fetchRoute, type RouteOptions } from "./route.js";
 import { Session } from "./session.js";
 import { WatchSockets } from "./watch-sockets.js";
 
 export interface Options {
-  /** Nodes' URLs, nearest first. The client moves to the next when one fails. */
+  /** Nodes' URLs, nearest first, as `nearestFirst` gives them. The client moves to the next when one fails. */
   gateways: string[];
   /** A server's token or a user's JWT, or a function that gives the current one. */
   token?: Token;
@@ -44,6 +45,14 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   /** Names an object, which need not exist yet. Nothing is sent. */
   object<Name extends keyof Api & string>(className: Name, id: string): ObjectHandle<Api[Name]> {
     return new ObjectHandle(this.#connection, className, id);
+  }
+
+  /**
+   * Sends a request to one of the app's routes, with the key, retries and failover of a call. It gives
+   * the handler's response, whatever its status. A `Problem`, Roost's or the handler's, throws.
+   */
+  fetch(path: string, options?: RouteOptions): Promise<Response> {
+    return fetchRoute(this.#connection.gateways, path, options);
   }
 
   /** A page of the ids of the class's objects. It needs a server's token, and asks every shard. */

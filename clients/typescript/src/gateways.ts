@@ -208,8 +208,10 @@ export class Gateways {
     const began = performance.now();
     let [answered, dismissed, timedOut] = [false, false, false];
     const sentBy = began + Math.min(length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
+    // Such an attempt ends early only if probes find its gateway gone.
+    const limitMs = request.mayTakeLong ? Infinity : ATTEMPT_TIMEOUT_MS;
     const leftMs = () =>
-      Math.min(Math.max(sentBy, trickle.lastAt) + ATTEMPT_TIMEOUT_MS, deadline) - performance.now();
+      Math.min(Math.max(sentBy, trickle.lastAt) + limitMs, deadline) - performance.now();
     const checkTime = () => {
       timedOut = leftMs() <= 0;
       if (timedOut) cancel();
@@ -254,7 +256,7 @@ function signIn(token: Exclude<Token, string>): string | Promise<string> {
   }
 }
 
-function baseUrl(text: string): string {
+export function baseUrl(text: string): string {
   if (!/^\s*https?:\/\//i.test(text)) {
     throw new TypeError(`the gateway "${text}" must start with http:// or https://`);
   }

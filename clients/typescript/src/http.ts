@@ -5,7 +5,7 @@
 // through a proxy that rewrites headers. A success then needs `Roost-Time`, unless the refusal lacked that too.
 
 import { RoostError, STALE_STAMP } from "./answer.js";
-import { isAnswer, isProblem, NotFromNode, tryJson } from "./forms.js";
+import { isAnswer, isProblem, type NodeProblem, NotFromNode, tryJson } from "./forms.js";
 import { randomText } from "./random.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
@@ -24,6 +24,8 @@ type Sign = "echo" | "time" | "form";
 export class Http {
   readonly #custom: Fetch | undefined;
   readonly #signs = new Map<string, Sign>();
+  /** The gateways whose routes' answers are known to come without `Roost-Time`. */
+  readonly #untimed = new Set<string>();
   #wordPrefix: string | undefined;
   #words = 0;
 
@@ -55,11 +57,13 @@ export class Http {
     // A proxy that unescapes and tidies the path would name another object, which the node can then see.
     const fragilePath = path.includes("%2F") && FRAGILE_PATH.exec(path);
     if (fragilePath) headers.set("roost-path", fragilePath[0]);
-    if (body !== undefined) headers.set("content-type", "application/json");
+    if (typeof body === "string") headers.set("content-type", "application/json");
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();
     const init = { method, headers, body, signal: attempt.signal };
-    const reply = this.#exchange(gateway, request, init, trickle);
+    const reply = request.isRoute
+      ? this.#exchangeWithRoute(gateway, path, init, trickle)
+      : this.#exchange(gateway, request, init, trickle);
     return { reply, cancel: () => attempt.abort(), length: body?.length ?? 0 };
   }
 
@@ -88,9 +92,30 @@ export class Http {
     }
     if (problem === undefined)
       return { body, owner: headers.get("roost-owner") ?? undefined, time };
-    const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
-    const correction = status === STALE_STAMP ? problem.time : undefined;
-    return { error: new RoostError({ ...problem, status }), retryAfterMs, time, correction };
+    return failure(response, problem);
+  }
+
+  /** A handler chooses its own `Content-Type`, so only `Roost-Time` shows that its answer is a node's. */
+  async #exchangeWithRoute(
+    gateway: string,
+    path: string,
+    init: RequestInit,
+    trickle: Trickle,
+  ): Promise<Success | Failure> {
+    const response = await this.fetch(gateway + path, init);
+    const { ok, status, headers, url } = response;
+    const text = await readText(response.clone(), trickle);
+    const problem = ok ? undefined : tryJson(text);
+    if (isProblem(problem)) return failure(response, problem);
+    const time = headers.get("roost-time") ?? undefined;
+    if (time !== undefined) this.#untimed.delete(gateway);
+    // A response with no URL is a mock's.
+    else if (url && !this.#untimed.has(gateway)) {
+      const refusal = await this.refusalAt(gateway, init);
+      if (refusal === undefined || refusal.has("roost-timed")) throw new NotFromNode(status);
+      this.#untimed.add(gateway);
+    }
+    return { body: response, owner: undefined, time };
   }
 
   /** It goes in `Accept` and comes back in `Content-Type`, which proxies keep and browsers allow. */
@@ -135,6 +160,13 @@ export class Http {
     const isRefusal = isProblem(tryJson(await response.text()));
     return isRefusal && (echoIn(response.headers) ?? word) === word ? response.headers : undefined;
   }
+}
+
+function failure({ status, headers }: Response, problem: NodeProblem): Failure {
+  const time = headers.get("roost-time") ?? undefined;
+  const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
+  const correction = status === STALE_STAMP ? problem.time : undefined;
+  return { error: new RoostError({ ...problem, status }), retryAfterMs, time, correction };
 }
 
 function echoIn(headers: Headers): string | undefined {

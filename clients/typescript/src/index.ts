@@ -4,6 +4,8 @@ export type { ListEntry } from "./follow.js";
 export type { IdPage, ListOptions } from "./list.js";
 export type { Attendance } from "./live.js";
 export { LongDecimal } from "./long-decimal.js";
+export { nearestFirst } from "./nearest.js";
 export type { Attempt, Method, ObjectHandle, ReadOptions, WriteOptions } from "./object.js";
+export type { RouteOptions } from "./route.js";
 export type { WatchOptions } from "./watch.js";
 export type { WatchStatus } from "./watch-status.js";

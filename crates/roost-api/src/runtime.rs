@@ -12,6 +12,7 @@ use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub use crate::claims::Claims;
 use crate::json_text::Members;
 pub use crate::row_changes::{RowChanges, RowValue};
 
@@ -175,6 +176,8 @@ pub enum Access {
     Internal,
     Servers,
     Users,
+    /// Those with no token too. Only a read-only method has it.
+    Anyone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -185,6 +188,18 @@ pub enum Caller {
     Object(Address),
     /// One of the object's own timers or effects.
     Itself,
+}
+
+impl Caller {
+    /// Stands for all who have no token, since no token's subject is empty. Together they get one user's
+    /// share of a busy object. No handler sees it: they can only read.
+    #[doc(hidden)]
+    pub const VISITOR: Self = Self::User(String::new());
+
+    #[doc(hidden)]
+    pub fn is_visitor(&self) -> bool {
+        matches!(self, Self::User(name) if name.is_empty())
+    }
 }
 
 /// An object of the same tenant.
@@ -284,6 +299,8 @@ pub struct Invocation<'a> {
     pub id: &'a str,
     pub call: &'a Call,
     pub caller: &'a Caller,
+    /// A user's, if they have come with the call. A gateway checks those of a read, and sends none.
+    pub claims: Option<&'a Claims>,
     /// Never earlier than the object's last write. Read-only methods do not see it.
     pub time: Timestamp,
     /// Of `rows`. Read-only methods do not see it, so a watch need not run at each one.

@@ -14,7 +14,7 @@ use ring::digest::{SHA256, digest};
 use ring::rand::{SecureRandom, SystemRandom};
 use roost_config::{Authority, Identity, TokenKey, expiry_of, files};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 /// Every authority that the cluster trusts now: what its HTTPS clients should trust.
 const TRUSTED_FILE: &str = "trusted.pem";
@@ -149,13 +149,27 @@ impl TokenSigner {
 
     /// A JWT.
     pub fn mint(&self, role: Role, tenant: &str, subject: &str, life: Duration) -> Result<String> {
+        self.mint_with(Map::new(), role, (tenant, subject), life)
+    }
+
+    pub fn mint_with(
+        &self,
+        mut claims: Map<String, Value>,
+        role: Role,
+        (tenant, subject): (&str, &str),
+        life: Duration,
+    ) -> Result<String> {
         let now = SystemTime::UNIX_EPOCH.elapsed()?;
         let (issued, expiry) = (now.as_secs_f64(), now.saturating_add(life).as_secs());
         let header = json!({"alg": "EdDSA", "typ": "JWT", "kid": self.public_key().id});
-        let claims =
+        let own =
             json!({"sub": subject, "tenant": tenant, "role": role, "iat": issued, "exp": expiry});
+        for (name, value) in own.as_object().into_iter().flatten() {
+            let given = claims.insert(name.clone(), value.clone());
+            anyhow::ensure!(given.is_none(), "the claim `{name}` is Roost's own in this token");
+        }
         let signed =
-            [header, claims].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
+            [header, claims.into()].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
         let signature = URL_SAFE_NO_PAD.encode(self.0.sign(signed.as_bytes())?);
         Ok(format!("{signed}.{signature}"))
     }

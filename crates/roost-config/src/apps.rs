@@ -11,7 +11,7 @@ use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::{Description, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, ClassNames, ClusterConfig, PastSpans, Share};
+use super::{Claim, ClassNames, ClusterConfig, ConfigChange, PastSpans, Share};
 
 /// How far back `roost rollback` can go.
 const EARLIER_KEPT: usize = 20;
@@ -214,6 +214,12 @@ impl ClusterConfig {
 
     pub fn may_use_compiled_in(&self, tenant: &str) -> bool {
         self.apps.get(tenant).is_none_or(|it| !it.names.is_closed)
+    }
+
+    /// A real cluster serves the demo shop's page only to a tenant that has had `--compiled-in yes`.
+    pub fn has_asked_for_demo(&self, tenant: &str) -> bool {
+        let asks = |change: &ConfigChange| matches!(change, ConfigChange::SetTenant { name, compiled_in: Some(true), .. } if name == tenant);
+        self.mode.is_open() || self.changes_after(0).iter().any(asks)
     }
 
     pub(super) fn change_app(&mut self, tenant: &str, change: &AppChange) -> Result<()> {

@@ -22,11 +22,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{ConfigFormat, NEWEST};
 use super::{
-    AppChange, BackupChange, ClusterSettings, ImportOutcome, ImportedFile, Setting, TenantApp,
-    files,
+    AppChange, BackupChange, ClusterSettings, ImportOutcome, ImportedFile, KeySet, Setting,
+    TenantApp, files,
 };
 
-/// Always exists. It is the only tenant where tokens are off.
+/// Always exists. A request with no token is for it.
 pub const DEFAULT_TENANT: &str = "default";
 /// No tenant's name starts with an underscore.
 pub const SYSTEM_TENANT: &str = "_roost";
@@ -45,6 +45,8 @@ pub struct ClusterConfig {
     /// PEM certificates. There are two while one replaces the other.
     pub authorities: Vec<String>,
     pub token_keys: Vec<TokenKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_sets: Vec<KeySet>,
     pub tenants: BTreeMap<String, Quota>,
     /// By tenant: when it was added again. Its tokens must be newer, unless its own key has signed them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -190,6 +192,13 @@ pub enum ConfigChange {
         tenant: String,
         before: Timestamp,
     },
+    /// From wire version 8 on.
+    AddKeySet(KeySet),
+    /// For all its audiences. From wire version 8 on.
+    RemoveKeySet {
+        tenant: String,
+        url: String,
+    },
 }
 
 /// Tells configurations of one cluster apart.
@@ -234,6 +243,7 @@ impl ClusterConfig {
             addresses,
             authorities: Vec::new(),
             token_keys: Vec::new(),
+            key_sets: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
             tokens_void_before: BTreeMap::new(),
             certificates_void_before: BTreeMap::new(),
@@ -477,6 +487,8 @@ impl ClusterConfig {
             }
             ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
+            ConfigChange::AddKeySet(set) => self.add_key_set(set)?,
+            ConfigChange::RemoveKeySet { tenant, url } => self.remove_key_set(tenant, url)?,
             ConfigChange::LimitTokenKey { id, users_only } => {
                 self.limit_token_key(id, *users_only)?
             }
@@ -571,6 +583,7 @@ impl ClusterConfig {
         ensure!(name != DEFAULT_TENANT, "admins' tokens name the {name} tenant");
         self.tenants.remove(name);
         self.token_keys.retain(|key| key.tenant.as_deref() != Some(name));
+        self.key_sets.retain(|set| set.tenant != name);
         Ok(())
     }
 

@@ -14,6 +14,7 @@ pub mod files;
 mod folder;
 mod format;
 mod imports;
+mod key_set;
 mod layout;
 mod old_shapes;
 mod past_spans;
@@ -38,6 +39,7 @@ pub use cluster::{
 pub use cluster_settings::{ClusterSettings, OwnSettings, Setting};
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
+pub use key_set::KeySet;
 pub use layout::{HostKey, Layout};
 pub use past_spans::{PastSpans, ReleaseSpans, RunningSpans};
 pub use proxies::TrustedProxies;

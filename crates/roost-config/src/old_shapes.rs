@@ -128,6 +128,7 @@ mod tests {
         let gaps = Arc::new(config.shapes_in_use().gaps_of(&app().description()));
         let row = ["order\0", r#"{"state":"Paid","cents":9,"note":1}"#].map(Bytes::from);
         let invocation = Invocation {
+            claims: None,
             class: "till",
             id: "t",
             call: &Call { method: "rewrite".into(), args: "{}".into() },

@@ -25,12 +25,15 @@ impl ClusterConfig {
                 "until `roost finish-upgrade`, nodes may take a key's `role` claims as Roost's, so a \
                  key can be added only with --servers"
             ),
-            ConfigChange::VoidCertificates { .. } | ConfigChange::Set(_)
+            ConfigChange::VoidCertificates { .. }
+            | ConfigChange::Set(_)
+            | ConfigChange::AddKeySet(_)
                 if !self.map.wire_8_in_force() =>
             {
                 anyhow::bail!("this must wait for `roost finish-upgrade`")
             }
             ConfigChange::Set(setting) => setting.check()?,
+            ConfigChange::AddKeySet(set) => self.check_new_key_set(set)?,
             ConfigChange::SetTenant { name, .. } => ensure!(
                 !self.would_revive_tokens(name),
                 "`{name}` was removed, and its old tokens would work again: use this release's `roost tenant set`"

@@ -128,7 +128,7 @@ fn resolve_path(path: &Path, folder: &Path, home: Option<&Path>) -> Result<PathB
         .join(in_home))
 }
 
-/// What clients may ask of one node. Those for each caller apply where callers have tokens.
+/// What clients may ask of one node. Servers have none under `roost dev`, and nobody has on a test bed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -137,6 +137,12 @@ pub struct Limits {
     pub server_requests_per_second: u32,
     pub user_watches: usize,
     pub server_watches: usize,
+    /// For each address that calls methods with no token. This and the next are a user's unless set, and
+    /// are then left out, since earlier releases refuse a file that has them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub visitor_requests_per_second: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub visitor_watches: Option<usize>,
 }
 
 impl Default for Limits {
@@ -147,6 +153,8 @@ impl Default for Limits {
             server_requests_per_second: 200_000,
             user_watches: 100,
             server_watches: 100_000,
+            visitor_requests_per_second: None,
+            visitor_watches: None,
         }
     }
 }

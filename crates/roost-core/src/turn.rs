@@ -247,11 +247,13 @@ impl Handler {
         let classes = self.release().map_or(classes, |it| &*it.classes);
         let ((class, id), (version, schema, time)) = (self.object().class_and_id(), self.state());
         let (call, caller, rows) = (self.call(), self.caller(), self.rows());
+        let claims = if let HandlerInput::Owner(call) = &self.0 { call.claims() } else { None };
         classes.invoke(Invocation {
             class,
             id,
             call,
             caller,
+            claims,
             time,
             version: version.0,
             schema,

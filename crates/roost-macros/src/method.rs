@@ -13,6 +13,8 @@ use crate::doc_comment;
 pub struct MethodOptions {
     pub migrate: bool,
     audience: Audience,
+    /// What `json!` takes.
+    claims: Option<proc_macro2::Group>,
     key_lifetime: Option<Expr>,
     priority: Option<TokenStream>,
     transient: bool,
@@ -27,6 +29,7 @@ enum Audience {
     Users,
     Owner,
     UserNamedBy(Ident),
+    Anyone,
 }
 
 impl MethodOptions {
@@ -59,16 +62,21 @@ impl MethodOptions {
                 });
             }
             "key_lifetime" => self.key_lifetime = Some(option.value()?.parse()?),
-            "internal" | "users" | "owner" | "user" if self.audience != Audience::Servers => {
-                return Err(option.error("choose one of `users`, `user`, `owner` and `internal`"));
+            "claims" => self.claims = Some(option.value()?.parse()?),
+            "internal" | "users" | "owner" | "user" | "anyone"
+                if self.audience != Audience::Servers =>
+            {
+                let choices = "`users`, `user`, `owner`, `anyone` and `internal`";
+                return Err(option.error(format!("choose one of {choices}")));
             }
+            "anyone" => self.audience = Audience::Anyone,
             "internal" => self.audience = Audience::Internal,
             "users" => self.audience = Audience::Users,
             "owner" => self.audience = Audience::Owner,
             "user" => self.audience = Audience::UserNamedBy(option.value()?.parse()?),
             _ => {
-                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime`, `priority`, \
-                             `transient`, `on_leave` or `migrate`";
+                let known = "`users`, `user`, `owner`, `anyone`, `internal`, `claims`, \
+                             `key_lifetime`, `priority`, `transient`, `on_leave` or `migrate`";
                 return Err(option.error(format!("expected {known}")));
             }
         }
@@ -108,6 +116,20 @@ impl Method {
             return Err(Error::new_spanned(receiver, "a method with `on_leave` takes `&mut self`"));
         }
         let read_only = is_shared && !options.transient;
+        if options.audience == Audience::Anyone && !read_only {
+            let problem = "only a read-only method can admit anyone: write through a public route";
+            return Err(Error::new_spanned(receiver, problem));
+        }
+        let is_for_users = matches!(
+            options.audience,
+            Audience::Users | Audience::Owner | Audience::UserNamedBy(_)
+        );
+        if let Some(claims) = options.claims.as_ref().filter(|_| !is_for_users) {
+            return Err(Error::new_spanned(
+                claims,
+                "`claims` goes with `users`, `user` or `owner`",
+            ));
+        }
 
         let arguments = signature.inputs.iter().skip(1).map(named_argument);
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
@@ -221,10 +243,15 @@ impl Method {
             Audience::Servers => quote!(Servers),
             Audience::Users => quote!(Users),
             Audience::Owner => quote!(Owner),
+            Audience::Anyone => quote!(Anyone),
             Audience::UserNamedBy(user) => {
                 let find = quote!(|json| Ok(glue::parse::<Arguments>(json)?.#user.into()));
                 quote!(UserNamedBy(::std::boxed::Box::new(#find)))
             }
+        };
+        let claims = match &self.options.claims {
+            Some(claims) => quote!(new(::roost_sdk::serde_json::json!(#claims))),
+            None => quote!(default()),
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
         let (carried, kind) = (self.carried_arguments(), self.kind());
@@ -258,6 +285,7 @@ impl Method {
                 priority: ::roost_sdk::Priority::#priority,
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
+                claims: glue::RequiredClaims::#claims,
                 signature: #signature,
                 internal_result: None,
                 arguments: ::std::boxed::Box::new(|| #carried),

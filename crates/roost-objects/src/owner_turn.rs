@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_api::runtime::{Call, Caller, Direction, KeyRange, Release, Rows, Stride};
+use roost_api::runtime::{Call, Caller, Claims, Direction, KeyRange, Release, Rows, Stride};
 use roost_storage::SpaceView;
 use roost_types::codec;
 use roost_types::ids::{ClusterId, Incarnation, ObjectKey, ShardId, Term, Version};
@@ -113,6 +113,14 @@ impl OwnerCall {
         match &self.turn.cause {
             TurnCause::Requests(calls) => calls[self.nth].caller(),
             TurnCause::Task(task) => &task.caller,
+        }
+    }
+
+    #[inline]
+    pub fn claims(&self) -> Option<&Claims> {
+        match &self.turn.cause {
+            TurnCause::Requests(calls) => calls[self.nth].delivery.request.claims.as_ref(),
+            TurnCause::Task(_) => None,
         }
     }
 

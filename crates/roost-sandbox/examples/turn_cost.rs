@@ -65,6 +65,7 @@ fn turn(app: &App, rows: &Arc<dyn Rows>, call: &Call) -> Outcome<Completion> {
         id: "hall",
         call,
         caller: &Caller::Server(String::new()),
+        claims: None,
         time: Timestamp(1_800_000_000_000),
         version: 1,
         schema: Some(1),

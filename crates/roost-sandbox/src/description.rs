@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use http::uri::Authority;
 use roost_sdk::Priority;
-use roost_sdk::glue::{DEFAULT_KEY_LIFETIME, FieldType};
+use roost_sdk::glue::{DEFAULT_KEY_LIFETIME, FieldType, requirement};
 use roost_sdk::guest::{
     DEFAULT_EFFECT_TIMEOUT, DEFAULT_MAX_ATTEMPTS, Declared, VALID_TIMEOUT, is_valid_timeout,
 };
@@ -88,6 +88,7 @@ pub struct Method {
     pub read_only: bool,
     #[serde(default)]
     pub allow: Allow,
+    pub claims: Option<Value>,
     #[serde(default)]
     pub priority: Priority,
     #[serde(default, deserialize_with = "limit")]
@@ -120,6 +121,7 @@ pub enum Allow {
     Owner,
     /// The user who is named by this argument.
     User(String),
+    Anyone,
 }
 
 #[derive(Deserialize)]
@@ -150,12 +152,15 @@ impl Effect {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Route {
     pub method: String,
     pub path: String,
     #[serde(default)]
     pub allow: RouteAllow,
+    pub claims: Option<Value>,
+    #[serde(default)]
+    pub any_origin: bool,
     #[serde(default)]
     pub priority: Priority,
     pub body: Option<Type>,
@@ -290,6 +295,16 @@ impl Method {
         if let Allow::User(name) = &self.allow {
             let is_text = argument(name).is_some_and(|it| matches!(it.value, Type::String { .. }));
             ensure!(is_text, "`allow` names `{name}`, which is not a required string argument");
+        }
+        let is_open = matches!(self.allow, Allow::Anyone);
+        ensure!(
+            self.read_only || !is_open,
+            "only `read` can allow anyone: write through a public route"
+        );
+        if let Some(claims) = &self.claims {
+            let is_for_users = matches!(self.allow, Allow::Users | Allow::Owner | Allow::User(_));
+            ensure!(is_for_users, "`claims` needs an `allow` of `users`, `owner` or a user");
+            requirement(claims.clone()).map_err(wasmtime::Error::msg)?;
         }
         let is_free = self.outcome.is_none() || argument(OUTCOME).is_none();
         ensure!(is_free, "a callback cannot declare an argument `{OUTCOME}`");

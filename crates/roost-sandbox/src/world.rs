@@ -34,8 +34,10 @@ type Answer<T = Value> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 struct Line {
     /// The test chooses a number for each of its worlds.
     world: u32,
-    /// The caller is a server unless this names a user.
+    /// The caller is a server unless this names a user. A visitor's name is empty.
     user: Option<String>,
+    #[serde(default)]
+    claims: serde_json::Map<String, Value>,
     #[serde(flatten)]
     command: Command,
 }
@@ -169,9 +171,10 @@ pub fn serve(input: impl BufRead, mut output: impl Write) -> io::Result<()> {
 }
 
 impl Session {
-    fn run(&mut self, Line { world: number, user, command }: Line) -> Answer {
+    fn run(&mut self, Line { world: number, user, claims, command }: Line) -> Answer {
         let as_server = self.worlds.get(&number);
-        let as_user = as_server.zip(user).map(|(world, user)| world.user(&user));
+        let as_user =
+            as_server.zip(user).map(|(world, user)| world.user_with_claims(&user, claims.into()));
         let world = as_user.as_ref().or(as_server).ok_or("the world is closed");
         let mut answer = Value::Null;
         match command {

@@ -15,7 +15,7 @@ use serde_json::Value;
 use crate::runtime::{Access, Ending, Invocation, MethodKind, Priority};
 use crate::shape::{Carried, OptionTrial, Shape, shape_of_result};
 use crate::state::{Draft, FieldType};
-use crate::{Caller, Failure, awaited, limits, lossless, outcome};
+use crate::{Caller, Claims, Failure, awaited, limits, lossless, outcome};
 
 /// A struct of cells, tables and lists. Derive it.
 pub trait State: Sized {
@@ -69,6 +69,7 @@ pub struct MethodDefinition {
     pub read_only: bool,
     pub key_lifetime: Duration,
     pub audience: Audience,
+    pub claims: RequiredClaims,
     pub kind: MethodKind,
     pub priority: Priority,
     /// `None` for an internal method.
@@ -80,6 +81,37 @@ pub struct MethodDefinition {
 }
 
 impl MethodDefinition {
+    /// The checks that need no arguments. `claims` are `None` if they have not come with the call.
+    #[inline]
+    pub(crate) fn admit_unread(
+        &self,
+        caller: &Caller,
+        claims: Option<&Claims>,
+        id: &str,
+    ) -> Result<(), Failure> {
+        self.audience.admit(caller, id)?;
+        // A gateway has checked those of a read. So one answer serves all who pass.
+        let is_checked = self.read_only && claims.is_none();
+        if is_checked { Ok(()) } else { self.claims.admit(caller, claims) }
+    }
+
+    #[inline]
+    pub(crate) fn admit(
+        &self,
+        caller: &Caller,
+        claims: Option<&Claims>,
+        id: &str,
+        args: &[u8],
+    ) -> Result<(), Failure> {
+        self.admit_unread(caller, claims, id)?;
+        match (&self.audience, caller) {
+            (Audience::UserNamedBy(named), Caller::User(user)) if named(args)? != *user => {
+                Err(Failure::Forbidden("you may not act as another user".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     #[inline]
     pub(crate) fn result_trial(&self) -> Option<&OptionTrial> {
         self.signature.as_ref()?.result_trial.as_ref()
@@ -102,6 +134,8 @@ pub enum Audience {
     Owner,
     /// The user whose name the function finds in the arguments.
     UserNamedBy(Box<FindUser>),
+    /// Those with no token too. Only for a read-only method.
+    Anyone,
 }
 
 impl Audience {
@@ -110,21 +144,14 @@ impl Audience {
             Self::Internal => Access::Internal,
             Self::Servers => Access::Servers,
             Self::Users | Self::Owner | Self::UserNamedBy(_) => Access::Users,
+            Self::Anyone => Access::Anyone,
         }
     }
 
-    pub(crate) fn admit(&self, caller: &Caller, id: &str, args: &[u8]) -> Result<(), Failure> {
-        match (self, caller) {
-            (Self::UserNamedBy(named), Caller::User(user)) if named(args)? != *user => {
-                Err(Failure::Forbidden("you may not act as another user".into()))
-            }
-            _ => self.admit_unread(caller, id),
-        }
-    }
-
-    /// The checks that need no arguments.
-    pub(crate) fn admit_unread(&self, caller: &Caller, id: &str) -> Result<(), Failure> {
+    fn admit(&self, caller: &Caller, id: &str) -> Result<(), Failure> {
         let objection = match (self, caller) {
+            (Self::Anyone, _) => return Ok(()),
+            _ if caller.is_visitor() => "this method needs a token",
             (Self::Internal, Caller::Server(_) | Caller::User(_)) => {
                 "only timers, messages and effects may call this method"
             }
@@ -136,6 +163,40 @@ impl Audience {
         };
         Err(Failure::Forbidden(objection.into()))
     }
+}
+
+/// What a user's token must say. Other callers are not asked.
+#[derive(Clone, Default)]
+pub struct RequiredClaims(serde_json::Map<String, Value>);
+
+impl RequiredClaims {
+    /// # Panics
+    /// Unless it is an object that asks for something of each name.
+    pub fn new(required: Value) -> Self {
+        Self(roost_api::claims::requirement(required).unwrap_or_else(|why| panic!("{why}")))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn admit(&self, caller: &Caller, claims: Option<&Claims>) -> Result<(), Failure> {
+        if self.0.is_empty() || !matches!(caller, Caller::User(_)) {
+            return Ok(());
+        }
+        match claims.ok_or_else(claims_unknown)?.first_unmet(&self.0) {
+            Some(name) => {
+                Err(Failure::Forbidden(format!("your token's `{name}` does not allow it")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// An owner has the client try again after this, and keeps nothing under the call's key.
+pub(crate) fn claims_unknown() -> Failure {
+    Failure::Forbidden("claims reach methods only after `roost finish-upgrade`".into())
 }
 
 /// The user that an id of the form `USER~SUFFIX` belongs to.

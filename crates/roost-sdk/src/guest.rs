@@ -17,7 +17,7 @@ use crate::runtime::{Call, Effect, Event, Invocation, Message, Rows, Timer};
 pub use crate::shape::{Declared, writes_back};
 use crate::state::Draft;
 pub use crate::state::{BRANCHES_FIELD, CELL_LAYOUT, GuestField, LIST_LAYOUT, Scan, table_layout};
-use crate::{Caller, Timestamp, Turn};
+use crate::{Caller, Claims, Timestamp, Turn};
 
 /// Ends the turn with [`Failure::TooLarge`](crate::Failure::TooLarge) if `used` is over `limit`.
 pub fn enforce_limit(used: usize, limit: usize, what: &str) {
@@ -31,6 +31,7 @@ pub struct GuestTurn {
     id: String,
     call: Call,
     caller: Caller,
+    claims: Option<Claims>,
     time: Timestamp,
     version: u64,
     schema: Option<u32>,
@@ -41,14 +42,27 @@ impl GuestTurn {
     pub fn new(class: &'static str, invocation: &Invocation<'_>, draft: &Rc<Draft>) -> Self {
         let Invocation { id, call, caller, time, version, schema, ref rows, .. } = *invocation;
         let (id, call, caller, rows) = (id.into(), call.clone(), caller.clone(), Arc::clone(rows));
-        Self { draft: Rc::clone(draft), class, id, call, caller, time, version, schema, rows }
+        let claims = invocation.claims.cloned();
+        Self {
+            draft: Rc::clone(draft),
+            class,
+            id,
+            call,
+            caller,
+            claims,
+            time,
+            version,
+            schema,
+            rows,
+        }
     }
 
     /// For all of a turn that needs no Rust types.
     pub fn with<T>(&self, work: impl FnOnce(&mut Turn<'_, ()>) -> T) -> T {
         let Self { class, ref id, ref call, ref caller, time, version, schema, .. } = *self;
-        let rows = Arc::clone(&self.rows);
-        let invocation = Invocation { class, id, call, caller, time, version, schema, rows };
+        let (claims, rows) = (self.claims.as_ref(), Arc::clone(&self.rows));
+        let invocation =
+            Invocation { class, id, call, caller, claims, time, version, schema, rows };
         work(&mut Turn::new(&invocation, &self.draft))
     }
 

@@ -49,7 +49,7 @@ pub use roost_api::{decimal, fingerprint, unordered};
 #[doc(inline)]
 pub use roost_api::{failed, limits, runtime};
 pub use roost_macros::{Refusal, State, class, data};
-pub use runtime::{Caller, Failure, Priority, Timestamp};
+pub use runtime::{Caller, Claims, Failure, Priority, Timestamp};
 pub use schemars;
 pub use secrets::{Hidden as HiddenSecrets, NoSecret, Secrets, secret};
 pub use serde;
@@ -60,6 +60,7 @@ pub use turn::Turn;
 /// What the macros' output refers to.
 #[doc(hidden)]
 pub mod glue {
+    pub use roost_api::claims::requirement;
     pub use roost_api::json_text::Members;
 
     pub use crate::answer::{NamedAnswer, Started};
@@ -67,7 +68,7 @@ pub mod glue {
     pub use crate::awaited::note_awaited;
     pub use crate::class::{
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
-        Returned, Signature, any, codes, encode_result, parse, refused,
+        RequiredClaims, Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::events::NoEvents;
     pub use crate::outcome::read_outcome;

@@ -84,6 +84,7 @@ pub(crate) fn definition() -> MethodDefinition {
         read_only: false,
         key_lifetime: DEFAULT_KEY_LIFETIME,
         audience: Audience::Users,
+        claims: Default::default(),
         kind: MethodKind::Presence,
         priority: crate::Priority::Normal,
         signature: None,

@@ -11,7 +11,7 @@ use crate::argument::{to_argument, to_readable_json};
 use crate::limits::{self, InvalidId};
 use crate::runtime::{self, Address, Callback, Event, Invocation, Message, Timer};
 use crate::state::Draft;
-use crate::{Call, Caller, Class, Effect, Events, Failure, Then, Timestamp};
+use crate::{Call, Caller, Claims, Class, Effect, Events, Failure, Then, Timestamp};
 
 /// One call of a writing method of `C`.
 pub struct Turn<'a, C> {
@@ -37,6 +37,15 @@ impl<'a, C> Turn<'a, C> {
 
     pub fn caller(&self) -> &'a Caller {
         self.invocation.caller
+    }
+
+    /// What the calling user's token says. Any other caller has none, and neither has a callback.
+    pub fn claims(&self) -> &'a Claims {
+        match (self.invocation.claims, self.caller()) {
+            (Some(claims), Caller::User(_)) => claims,
+            (None, Caller::User(_)) => limits::end_turn(crate::class::claims_unknown()),
+            _ => Claims::none(),
+        }
     }
 
     /// Fixed for the turn, and never earlier than the object's last write.

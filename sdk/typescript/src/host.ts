@@ -6,11 +6,20 @@ export type Caller =
   | { kind: "object"; class: string; id: string }
   | { kind: "itself" };
 
+/** What a user's token says, but for `sub`, `aud`, `exp`, `nbf`, `iat`, and Roost's own `role` and `tenant`. */
+export type Claims = { readonly [name: string]: unknown };
+
+/** Each claim must equal this, or be a list that has it. A list or an object asks for each of its parts. */
+export type RequiredClaims = { readonly [name: string]: RequiredClaim };
+type RequiredClaim = string | number | boolean | readonly RequiredClaim[] | RequiredClaims;
+
 /** What a writing method can ask about its turn. */
 export interface TurnFacts {
   readonly id: string;
   readonly tenant: string;
   readonly caller: Caller;
+  /** Those of the calling user. Any other caller has none, and neither has a callback. */
+  readonly claims: Claims;
   /** The object's version before this turn. No two writes to one id see the same. */
   readonly version: number;
   /** With the id, it names this write and no other, in any tenant or cluster. */
@@ -29,6 +38,7 @@ export interface RequestParts {
   bytes: Uint8Array<ArrayBuffer>;
   params: Record<string, string>;
   caller: Caller | null;
+  claims: Claims;
   site: string;
   clientAddress: string;
 }

@@ -1,6 +1,6 @@
 export { type ApiOf, type App, app } from "./app.js";
 export { type Attempt, type Effect, effect, secret } from "./effect.js";
-export type { Caller } from "./host.js";
+export type { Caller, Claims } from "./host.js";
 export {
   type Callback,
   callback,

@@ -1,6 +1,6 @@
 // The parts of a class that are not stored fields: its methods, its migration and its expiry.
 
-import { type TurnFacts, UNLISTED } from "./host.js";
+import { type RequiredClaims, type TurnFacts, UNLISTED } from "./host.js";
 import type { Turn } from "./turn.js";
 import {
   type Input,
@@ -35,13 +35,22 @@ type StringNames<M extends Members> = {
   [Name in keyof M]: Input<M[Name]> extends string ? Name : never;
 }[keyof M];
 
-export interface MethodOptions<M extends Members, Code extends string> {
+export interface MethodOptions<M extends Members, Code extends string, ReadOnly = false> {
   args?: M;
   /**
    * Servers and other objects, by default. `users` adds every user, `owner` the one whose name starts
    * the id, and `{ user }` the one named by that argument. `internal` admits no request at all.
+   * `anyone`, which only `read` takes, needs no token.
    */
-  allow?: "servers" | "users" | "owner" | "internal" | { user: NoInfer<StringNames<M>> };
+  allow?:
+    | "servers"
+    | "users"
+    | "owner"
+    | "internal"
+    | { user: NoInfer<StringNames<M>> }
+    | (ReadOnly extends true ? "anyone" : never);
+  /** What a user's token must say besides, such as `{ roles: "gate" }`. */
+  claims?: RequiredClaims;
   /** Which calls a node serves first when it cannot serve them all. */
   priority?: "low" | "normal" | "high";
   /** The codes that it may refuse with, for its callers' types. Any other then fails the turn. */
@@ -107,11 +116,11 @@ type OrNull<R> = undefined extends R ? Exclude<R, void> | null : R;
 /** With `returns`, the result is checked and described to clients. Without, it is any JSON. */
 interface DeclareMethod<Extra extends unknown[], ReadOnly> {
   <R extends Type, M extends Members = NoMembers, const Code extends string = string>(
-    options: MethodOptions<M, Code> & { returns: R },
+    options: MethodOptions<M, Code, ReadOnly> & { returns: R },
     handler: (args: ObjectOutput<M>, ...extra: Extra) => Input<R> | Later<Input<R>, NoInfer<Code>>,
   ): Method<ObjectInput<M>, Output<R>, Code, ReadOnly>;
   <R, M extends Members = NoMembers, const Code extends string = string>(
-    options: MethodOptions<M, Code>,
+    options: MethodOptions<M, Code, ReadOnly>,
     handler: (args: ObjectOutput<M>, ...extra: Extra) => NoPromise<R>,
   ): Method<ObjectInput<M>, OrNull<Answered<R>>, Code, ReadOnly>;
 }
@@ -137,7 +146,11 @@ export class Topic<Out, In = Out> extends Method<NoMembers, { events: Out[] }, n
 /** A name under which turns broadcast events. `allow` says who may listen. */
 export function topic<T extends Type>(
   event: T,
-  options: { allow?: "servers" | "users" | "owner"; doc?: string } = {},
+  options: {
+    allow?: "servers" | "users" | "owner" | "anyone";
+    claims?: RequiredClaims;
+    doc?: string;
+  } = {},
 ): Topic<Output<T>, Input<T>> {
   const returns = t.object({ stream: t.int(), next: t.int(), events: t.array(event) });
   const none = () => ({ stream: 0, next: 0, events: [] });

@@ -1,6 +1,6 @@
 // Edge handlers: stateless async code behind HTTP routes, run in the caller's site.
 
-import type { Caller } from "./host.js";
+import type { Caller, Claims, RequiredClaims } from "./host.js";
 import type { Class, Remote } from "./stub.js";
 import type { Output, Type } from "./types.js";
 
@@ -46,6 +46,8 @@ export interface Edge<Path = string, Body = unknown> {
   readonly body: Body;
   /** Null when a public route is called without a token. */
   readonly caller: Caller | null;
+  /** Those of the calling user. Any other caller has none. */
+  readonly claims: Claims;
   /** The name of the site that serves the request. */
   readonly site: string;
   /** That of the connection, or the one in `X-Forwarded-For` if the node's `trusted_proxies` sent it. */
@@ -62,6 +64,10 @@ export interface RouteOptions<Path, Body> {
   path: Path;
   /** Only servers, by default. */
   allow?: "servers" | "users" | "anyone";
+  /** With `allow: "users"`, what a user's token must say, such as `{ roles: "gate" }`. */
+  claims?: RequiredClaims;
+  /** Takes requests from any site's page, such as a bank's form. The handler must not go by cookies. */
+  anyOrigin?: boolean;
   /** Which requests a node serves first when it cannot serve them all. Its calls of objects inherit it. */
   priority?: "low" | "normal" | "high";
   body?: Body;

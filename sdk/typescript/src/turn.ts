@@ -72,6 +72,9 @@ export const turn: Turn = {
   get caller() {
     return host.fact("caller");
   },
+  get claims() {
+    return host.fact("claims");
+  },
   get version() {
     return host.fact("version");
   },

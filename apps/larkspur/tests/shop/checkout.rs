@@ -212,6 +212,7 @@ fn changes_to_released_order(stage: &str, call: &Call) -> Changes {
         id: ORDER,
         call,
         caller: &Caller::Itself,
+        claims: None,
         time: Timestamp(8),
         version: 0,
         schema: Some(1),

@@ -225,6 +225,7 @@ fn hold_writes_four_rows_in_a_hall_of_any_size() {
             id: HALL,
             call: &call,
             caller,
+            claims: None,
             time,
             version: 0,
             schema: None,

@@ -73,7 +73,9 @@ impl<'a> Senders<'a> {
         let node_rate = own_rate / (own_sites * nodes_per_site) as f64;
         let connections = options.connections.map_or(connections_for(node_rate), usize::from);
         let clients = plan.clients_per_site.max(connections * nodes_per_site);
-        let has_own_tokens = plan.own_tokens || options.browsers.is_some();
+        // `roost dev` needs none, and earlier releases check none there, so their figures would not compare.
+        let is_dev = world.cluster.nodes.iter().any(|node| node.process.is_some());
+        let has_own_tokens = (plan.own_tokens || options.browsers.is_some()) && !is_dev;
         Self {
             run,
             sample_log,

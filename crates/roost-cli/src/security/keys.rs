@@ -1,11 +1,12 @@
 //! `roost key`: the public keys that tokens may be signed with. Old and new overlap for as long as
 //! the operator likes, so a rotation refuses nobody.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use roost_config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
+use roost_config::{ConfigChange, DEFAULT_AUDIENCE, KeySet, TokenKey, files};
 use serde_json::Value;
 
 use super::withdrawal::{connect, withdraw};
@@ -23,7 +24,11 @@ pub enum Action {
     Add {
         tenant: String,
         /// A public key as a JWK, with a "kid"
-        file: PathBuf,
+        #[arg(required_unless_present = "jwks")]
+        file: Option<PathBuf>,
+        /// The URL of a sign-in service's key set, which the nodes follow as its keys rotate
+        #[arg(long, value_name = "URL", conflicts_with_all = ["file", "servers"])]
+        jwks: Option<String>,
         /// Accept only tokens whose "aud" has this
         #[arg(long, default_value = DEFAULT_AUDIENCE)]
         audience: String,
@@ -44,7 +49,13 @@ pub enum Action {
         servers: Option<bool>,
     },
     /// Refuse every token that the key has signed. Fails until every node has heard
-    Remove { id: String },
+    Remove {
+        /// A key's id, or a key set's URL
+        id: String,
+        /// Whose key set it is, if several tenants have that URL
+        #[arg(long)]
+        tenant: Option<String>,
+    },
 }
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
@@ -56,13 +67,20 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
             remote.propose(ConfigChange::AddTokenKey(signer.public_key())).await?;
             operator.set_token_signer(&signer)?;
         }
-        Action::Add { tenant, file, audience, issuer, servers } => {
+        Action::Add { tenant, jwks: Some(url), audience, issuer, .. } => {
+            add_set(&mut remote, KeySet { tenant, url, audience, issuer }).await?;
+        }
+        Action::Add { tenant, file, audience, issuer, servers, jwks: None } => {
+            let file = file.expect("it is required");
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
             let key = TokenKey { audience: Some(audience), issuer, users_only: !servers, ..key };
             propose_checked(&mut remote, ConfigChange::AddTokenKey(key)).await?;
         }
         Action::Set { id, servers } => limit(&mut remote, id, servers != Some(true)).await?,
-        Action::Remove { id } => {
+        Action::Remove { id, tenant } if tenant.is_some() || has_had_set(&remote, &id) => {
+            remove_set(&mut remote, tenant, id).await?;
+        }
+        Action::Remove { id, .. } => {
             ensure!(
                 own_key(&remote) != Some(id.clone()),
                 "{id} is the key in use; rotate it first"
@@ -82,7 +100,42 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         let [audience, issuer] = [audience, issuer.as_deref()].map(|it| it.unwrap_or("-"));
         table.row([id, &tenant, &audience, &issuer, &note]);
     }
+    for KeySet { tenant, url, audience, issuer } in &remote.config.key_sets {
+        let (whom, issuer) = (format!("{tenant}: users"), issuer.as_deref().unwrap_or("-"));
+        table.row([url, &whom, audience, &issuer, &"key set"]);
+    }
     output::print(&table)
+}
+
+async fn add_set(remote: &mut Remote, set: KeySet) -> Result<()> {
+    if !remote.config.key_sets.contains(&set) {
+        propose_checked(remote, ConfigChange::AddKeySet(set)).await?;
+    }
+    Ok(())
+}
+
+/// The tenants that have ever had a key set at this URL.
+fn holders_of<'a>(remote: &'a Remote, url: &str) -> impl Iterator<Item = &'a String> {
+    remote.config.changes_after(0).iter().filter_map(move |change| match change {
+        ConfigChange::AddKeySet(set) if set.url == url => Some(&set.tenant),
+        _ => None,
+    })
+}
+
+fn has_had_set(remote: &Remote, url: &str) -> bool {
+    holders_of(remote, url).next().is_some()
+}
+
+async fn remove_set(remote: &mut Remote, tenant: Option<String>, url: String) -> Result<()> {
+    // Past ones count too, or a second run would remove another tenant's.
+    let holders = BTreeSet::from_iter(holders_of(remote, &url));
+    ensure!(
+        tenant.is_some() || holders.len() == 1,
+        "several tenants have had that set: give --tenant"
+    );
+    let tenant = tenant.or(holders.first().copied().cloned()).expect("one of the two is there");
+    let is_there = remote.config.key_sets.iter().any(|it| it.tenant == tenant && it.url == url);
+    withdraw(remote, ConfigChange::RemoveKeySet { tenant, url }, is_there).await
 }
 
 pub async fn limit(remote: &mut Remote, id: String, users_only: bool) -> Result<()> {
@@ -103,6 +156,7 @@ fn own_key(remote: &Remote) -> Option<String> {
 
 fn read_key(tenant: String, file: &Path) -> Result<TokenKey> {
     let jwk: Value = serde_json::from_str(&files::read_text(file)?)?;
+    ensure!(jwk["keys"].is_null(), "that is a key set: give its URL with --jwks");
     let id = jwk["kid"].as_str().context("the key has no \"kid\"")?.to_owned();
     // Every node keeps the configuration in the clear.
     ensure!(jwk["d"].is_null() && jwk["k"].is_null(), "the key is secret; give only a public key");

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use serde_json::{Map, Value};
 
 use crate::operator::{Operator, Role};
 
@@ -22,10 +23,19 @@ pub struct Args {
     /// How long it lasts, such as 15m, 12h or 90d
     #[arg(long, default_value = "1d", value_parser = humantime::parse_duration)]
     ttl: Duration,
+    /// What else a user's token says, such as '{"roles": ["gate"]}'
+    #[arg(long, value_name = "JSON", value_parser = object)]
+    claims: Option<Map<String, Value>>,
+}
+
+fn object(json: &str) -> Result<Map<String, Value>, serde_json::Error> {
+    serde_json::from_str(json)
 }
 
 pub fn run(args: Args) -> Result<()> {
     let signer = Operator::of(&args.dir).token_signer()?;
-    println!("{}", signer.mint(args.role, &args.tenant, &args.subject, args.ttl)?);
+    let Args { role, subject, tenant, ttl, claims, .. } = args;
+    ensure!(claims.is_none() || matches!(role, Role::User), "apps see only users' claims");
+    println!("{}", signer.mint_with(claims.unwrap_or_default(), role, (&tenant, &subject), ttl)?);
     Ok(())
 }

@@ -132,6 +132,7 @@ impl Status {
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(apps::lacks(survey))
                 .chain(settings::advice(remote, survey))
+                .chain(settings::advice_on_key_sets(survey))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,

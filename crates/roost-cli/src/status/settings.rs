@@ -1,10 +1,12 @@
-//! Nodes whose `node.toml` differs from the others', or from what `roost set` has put in its place.
+//! Nodes whose `node.toml` differs from the others', or from what `roost set` has put in its place. And
+//! key sets that cannot be fetched.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_config::{DEFAULT_TENANT, OwnSettings};
 
 use super::Survey;
+use crate::output::printable;
 use crate::remote::Remote;
 
 type List = BTreeSet<String>;
@@ -59,4 +61,15 @@ pub fn advice(remote: &Remote, survey: &Survey) -> Vec<String> {
         }
     }
     advice
+}
+
+pub fn advice_on_key_sets(survey: &Survey) -> Vec<String> {
+    let failures = survey.answers().flat_map(|(_, report)| report.key_set_failures.iter().cloned());
+    let advice = BTreeMap::from_iter(failures).into_iter().map(|(url, why)| {
+        format!(
+            "The keys at {url} cannot be fetched, so the last ones stay in use: {}.",
+            printable(&why)
+        )
+    });
+    advice.collect()
 }

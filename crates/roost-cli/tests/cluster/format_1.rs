@@ -48,8 +48,17 @@ fn a_folder_of_format_1_opens_and_its_objects_read_back() {
         let call = &Call { method: method.into(), args: args.to_string().into() };
         let (caller, time) = (&Caller::Server(String::new()), Default::default());
         let (schema, rows) = (header.schema, Arc::new(TenantRows(rows)));
-        let turn =
-            classes.invoke(Invocation { class, id, call, caller, time, version: 0, schema, rows });
+        let turn = classes.invoke(Invocation {
+            class,
+            id,
+            call,
+            caller,
+            claims: None,
+            time,
+            version: 0,
+            schema,
+            rows,
+        });
         serde_json::from_slice(&turn.unwrap().result).unwrap()
     };
     assert_eq!(

@@ -99,6 +99,7 @@ impl Cores {
     /// The position that the log gives the append.
     fn append(&mut self, key: &str) -> u64 {
         let request = Request {
+            claims: None,
             object: ObjectKey::new("default", "log", "sales").unwrap(),
             operation: Operation::Write(Call {
                 method: "append".into(),

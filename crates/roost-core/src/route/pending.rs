@@ -211,7 +211,7 @@ impl PendingRequest {
 
     /// The memory that it pins, roughly.
     pub fn bytes(&self) -> usize {
-        self.request.operation.payload_bytes() + 1024
+        self.request.payload_bytes() + 1024
     }
 }
 

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use self::fences::{FenceOrder, FencePlan};
 pub use self::reach::REACH_TIMEOUT;
 use crate::control::{
-    Control, NodeReport, blocks, catalog, drains, ids, ledger, report, secrets, shipping,
+    Control, NodeReport, blocks, catalog, drains, ids, key_sets, ledger, report, secrets, shipping,
 };
 use crate::reply::{Methods, Problem, Response, json, parse, unusable};
 
@@ -253,6 +253,13 @@ async fn propose(node: &Control, proposal: Proposal) -> Result<(), Problem> {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
                       or its `use`, `alg` or `key_ops` says that it is for something else";
         check_new_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
+    }
+    if let ConfigChange::AddKeySet(set) = &change {
+        // Otherwise it is a repeat, or the ledger will refuse it.
+        ledger::refresh(node).await?;
+        if node.folder().config().with_proposal(&change).is_ok() {
+            key_sets::fetch_first(node, set).await?;
+        }
     }
     ledger::propose(node, after, change).await
 }

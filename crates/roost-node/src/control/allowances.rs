@@ -111,6 +111,7 @@ mod tests {
                 id: "a",
                 call: &Allowance::CALL.spend("files", 1, kib << 10).into(),
                 caller: &Caller::Itself,
+                claims: None,
                 time: Timestamp(1) + after,
                 version: 0,
                 schema: None,

@@ -256,6 +256,7 @@ mod tests {
         /// `None` if the ledger refuses.
         fn call(&mut self, method: &str, args: &Value, time: Duration) -> Option<Bytes> {
             let invocation = Invocation {
+                claims: None,
                 class: Ledger::NAME,
                 id: "charter",
                 call: &Call { method: method.into(), args: args.to_string().into() },

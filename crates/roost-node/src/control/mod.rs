@@ -10,6 +10,7 @@ pub mod claims;
 mod deploys;
 pub(crate) mod drains;
 pub mod ids;
+pub(crate) mod key_sets;
 mod landmarks;
 pub(crate) mod ledger;
 mod lifespans;
@@ -45,6 +46,7 @@ pub(crate) struct ControlState {
     hub: Hub,
     pub exec: Exec,
     pub net: Net,
+    pub key_sets: key_sets::KeySets,
     /// The numbers that runs of `roost drain` drew for themselves.
     drains: Mutex<BTreeSet<u64>>,
 }
@@ -52,7 +54,13 @@ pub(crate) struct ControlState {
 impl Control {
     pub(crate) fn open(exec: &Exec, net: &Net) -> Self {
         let (hub, exec, net) = (Hub::clone(exec), exec.clone(), net.clone());
-        Self::new(ControlState { hub, exec, net, drains: Mutex::default() })
+        Self::new(ControlState {
+            hub,
+            exec,
+            net,
+            key_sets: Default::default(),
+            drains: Mutex::default(),
+        })
     }
 
     pub(crate) fn is_drained(&self) -> bool {
@@ -74,6 +82,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
         .with_class::<release_files::FileList>()
         .with_class::<allowances::Allowance>()
         .with_class::<secrets::Vault>()
+        .with_class::<key_sets::KeptKeySet>()
 }
 
 /// Starts the background tasks.
@@ -82,6 +91,7 @@ pub(crate) fn start(node: &Control) {
     tokio::spawn(deploys::follow_deploys(node.clone()));
     tokio::spawn(claims::end_abandoned(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
+    tokio::spawn(key_sets::follow_all(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
     tokio::spawn(ids::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));

@@ -59,6 +59,9 @@ pub struct NodeReport {
     pub seeks_time: bool,
     /// `None` from release 0.4.0.
     pub own_settings: Option<OwnSettings>,
+    /// The URL of each key set whose last fetch failed, and why.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_set_failures: Vec<(String, String)>,
     /// Those that it leads, and whose objects' askers all know of their asks. See `finish-upgrade`.
     #[serde(default)]
     pub shards_with_no_old_asks: Vec<ShardId>,
@@ -101,6 +104,7 @@ impl NodeReport {
                 config_version,
                 clock_dispute_ms: cx.clock.dispute_ms(),
                 own_settings: Some((&node.folder().settings).into()),
+                key_set_failures: node.key_sets.failures(),
                 awaits_time_order: cx.clock.awaits_order(),
                 seeks_time: cx.clock.seeks_time(),
                 shards_with_no_old_asks: core.owners().shards_with_no_old_asks(),

@@ -79,8 +79,14 @@ impl Exec {
     pub fn app_of_route(&self, tenant: &str, method: &Method, path: &str) -> AppOf<'_> {
         let releases = &self.releases;
         let own = releases.live(tenant).filter(|it| it.app.has_route(method, path));
-        let is_closed = || !self.folder().glance().may_use_compiled_in(tenant);
+        let is_closed = || !self.serves_compiled_routes(tenant);
         AppOf { node: self, release: own.or_else(|| is_closed().then(|| releases.nothing())) }
+    }
+
+    pub fn serves_compiled_routes(&self, tenant: &str) -> bool {
+        let config = self.folder().glance();
+        config.may_use_compiled_in(tenant)
+            && (!self.app().is_demo() || config.has_asked_for_demo(tenant))
     }
 
     /// Whether the node has heard of a deploy of the tenant's that it has yet to load.

@@ -68,11 +68,13 @@ pub fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Respon
 }
 
 /// A cache may keep a reply that says nothing, and would answer later reads with it. Only an edge
-/// handler can know that this is safe.
-pub fn forbid_caching_by_default(Response { headers, .. }: &mut Response) {
-    if !headers.has(Name::Expires) && !headers.has(Name::CacheControl) {
+/// handler can know that this is safe. Returns whether the reply has terms of its own.
+pub fn forbid_caching_by_default(Response { headers, .. }: &mut Response) -> bool {
+    let has_terms = headers.has(Name::Expires) || headers.has(Name::CacheControl);
+    if !has_terms {
         headers.add(Name::CacheControl, "no-store");
     }
+    has_terms
 }
 
 /// For the answer to a `HEAD`. Over HTTP/2 the body would be sent, which clients take for an error.
@@ -161,6 +163,10 @@ impl Problem {
 
     pub fn not_found() -> Self {
         Self::new(404, "not_found", "there is nothing at this path")
+    }
+
+    pub fn no_token() -> Self {
+        Self::new(401, "unauthenticated", "this request needs a token")
     }
 
     pub fn wrong_method(allowed: &str) -> Self {

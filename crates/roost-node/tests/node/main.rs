@@ -3,6 +3,7 @@
 mod app;
 mod arguments;
 mod certificates;
+mod claims;
 mod client;
 mod cluster;
 mod differences;
@@ -15,6 +16,7 @@ mod handshakes;
 mod heartbeats;
 mod http;
 mod http2;
+mod key_sets;
 mod late_copies;
 mod links;
 mod live;
@@ -23,6 +25,7 @@ mod memory_shares;
 mod outcomes;
 mod overdue_turns;
 mod padded_keys;
+mod pages;
 mod pings;
 mod priorities;
 mod protocols;
@@ -41,6 +44,7 @@ mod traces;
 mod trusted_keys;
 mod unbegun_runs;
 mod unchanged_answers;
+mod visitors;
 mod watch_starts;
 mod watches;
 
@@ -59,7 +63,9 @@ fn node_process() {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     roost_node::run(
         roost_config::NodeFolder::open(folder).unwrap(),
-        unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(live::add_to(app::app())))),
+        unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(live::add_to(claims::add_to(
+            app::app(),
+        ))))),
     )
     .unwrap();
 }

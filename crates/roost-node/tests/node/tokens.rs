@@ -33,7 +33,7 @@ impl Signer {
         self.sign_parts(json!({}), claims)
     }
 
-    fn sign_parts(&self, mut header: Value, claims: Value) -> String {
+    pub fn sign_parts(&self, mut header: Value, claims: Value) -> String {
         (header["alg"], header["kid"]) = ("EdDSA".into(), self.0.into());
         let signed = [header, claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.to_string()));
         let signed = signed.join(".");

@@ -162,7 +162,7 @@ impl InputGate {
 
 /// Roughly the memory that a waiting request holds.
 fn weight(delivery: &Delivery) -> usize {
-    delivery.request.operation.payload_bytes() + 512
+    delivery.request.payload_bytes() + 512
 }
 
 #[cfg(test)]

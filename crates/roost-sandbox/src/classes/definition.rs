@@ -67,6 +67,7 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
         read_only: method.read_only,
         key_lifetime: method.key_lifetime(),
         audience: audience(method),
+        claims: method.claims.clone().map(glue::RequiredClaims::new).unwrap_or_default(),
         priority: method.priority,
         kind: match program.description.on_leave(method).expect("it was validated") {
             Some(on_leave) => MethodKind::Join { on_leave },
@@ -89,6 +90,7 @@ fn audience(method: &'static Method) -> Audience {
         Allow::Servers => Audience::Servers,
         Allow::Users => Audience::Users,
         Allow::Owner => Audience::Owner,
+        Allow::Anyone => Audience::Anyone,
         Allow::User(name) => Audience::UserNamedBy(Box::new(move |json| {
             // The turn reads its arguments in the same way, so both see the same one of two names.
             let given: Map<String, Value> = glue::parse(json)?;

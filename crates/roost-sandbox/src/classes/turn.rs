@@ -34,6 +34,7 @@ fn fact(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
                 "id" => json!(turn.id()),
                 "tenant" => json!(turn.tenant()),
                 "caller" => caller_json(turn.caller()),
+                "claims" => turn.claims().to_value(),
                 "version" => json!(turn.version()),
                 "uniqueName" => json!(turn.unique_name()),
                 "lives" => turn.lives().into_iter().map(hex).collect(),

@@ -33,9 +33,13 @@ pub fn add_routes(mut app: App, runner: &Runner) -> Result<App> {
             RouteAllow::Users => route.users(),
             RouteAllow::Anyone => route.public(),
         };
+        let route = if described.any_origin { route.any_origin() } else { route };
         let runner = runner.clone();
         // A Rust app with a malformed, reserved or taken path panics. A bundle must only be refused.
-        let add = || app.with_route(route, move |edge| serve(runner.clone(), place, edge));
+        let add = || {
+            let route = described.claims.iter().cloned().fold(route, Route::claims);
+            app.with_route(route, move |edge| serve(runner.clone(), place, edge))
+        };
         app = catch_unwind(AssertUnwindSafe(add))
             .map_err(|it| Error::msg(guest::panic_message(&*it)))?;
     }

@@ -14,7 +14,17 @@ use crate::support::load;
 fn invoke(app: &App, class: &str, call: &Call) -> Completion {
     let caller = &Caller::Itself;
     let (time, rows) = (Timestamp(1), Arc::new(BTreeMap::<Bytes, Bytes>::new()));
-    let turn = Invocation { class, id: "a", call, caller, time, version: 0, schema: None, rows };
+    let turn = Invocation {
+        class,
+        id: "a",
+        call,
+        caller,
+        claims: None,
+        time,
+        version: 0,
+        schema: None,
+        rows,
+    };
     app.invoke(turn).unwrap()
 }
 
@@ -100,8 +110,17 @@ fn known_bug_a_range_reads_a_row_whose_key_has_a_word_that_the_release_lacks() {
         let (call, caller) =
             (&Call { method: "count".into(), args: Bytes::new() }, &Caller::Itself);
         let (class, time) = ("stand", Timestamp(1));
-        let turn =
-            Invocation { class, id: "a", call, caller, time, version: 0, schema: None, rows };
+        let turn = Invocation {
+            class,
+            id: "a",
+            call,
+            caller,
+            claims: None,
+            time,
+            version: 0,
+            schema: None,
+            rows,
+        };
         load("loose-ends").invoke(turn).map(|done| done.result)
     };
     assert_eq!(seats_under("floor").unwrap(), "1");

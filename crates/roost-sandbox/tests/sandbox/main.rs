@@ -21,6 +21,7 @@ mod resume;
 mod route_terms;
 mod rust_seats;
 mod secrets;
+mod sign_in;
 mod spans;
 mod stopped_work;
 mod support;

@@ -42,7 +42,17 @@ fn compare(apps: [&App; 2], seed: u64) {
         let [ours, theirs] = apps.map(|app| {
             let (time, rows) = (Timestamp(1_800_000_000_000 + step), rows.clone());
             let (class, id, version, schema) = ("seats", "hall", step, Some(1));
-            match app.invoke(Invocation { class, id, call, caller, time, version, schema, rows }) {
+            match app.invoke(Invocation {
+                class,
+                id,
+                call,
+                caller,
+                claims: None,
+                time,
+                version,
+                schema,
+                rows,
+            }) {
                 // Only the wording of this one differs.
                 Err(Failure::BadArguments(_)) => Err(Failure::BadArguments(String::new())),
                 ended => ended.map(|it| (it.result, it.changes)),

@@ -25,7 +25,7 @@ use crate::shape::{
     ALWAYS_SOME, Author, Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle,
 };
 use crate::state::{Draft, Guard, Unreadable};
-use crate::{Caller, Class, Effect, EffectError, Failure, limits, presence};
+use crate::{Caller, Claims, Class, Effect, EffectError, Failure, limits, presence};
 
 /// A tenant's classes, effect handlers and edge handlers.
 #[derive(Default)]
@@ -39,6 +39,7 @@ pub struct App {
     unlisted: BTreeMap<&'static str, &'static [&'static str]>,
     /// Those of a build that is alone.
     no_gaps: Arc<Gaps>,
+    is_demo: bool,
 }
 
 /// What tenants call.
@@ -76,6 +77,12 @@ impl App {
         let info = ClassInfo { name, schema, expire_after, methods: methods.collect() };
         self.classes.push((info, definition));
         self
+    }
+
+    /// Marks the app that comes with Roost. A real cluster serves its routes only if it is asked to.
+    #[doc(hidden)]
+    pub fn into_demo(self) -> Self {
+        Self { is_demo: true, ..self }
     }
 
     /// Keeps methods out of the manifest. It is for those that a release of Roost adds to its own
@@ -142,6 +149,11 @@ impl App {
         self.classes.iter().map(|(info, _)| info)
     }
 
+    #[doc(hidden)]
+    pub fn is_demo(&self) -> bool {
+        self.is_demo
+    }
+
     /// What this build stores, and what can be called.
     pub fn manifest(&self) -> Manifest {
         let classes = self.classes.iter().map(|(info, class)| {
@@ -189,17 +201,17 @@ impl App {
         wrapping.map(|(_, class)| class.package).collect()
     }
 
-    /// The check that [`Classes::invoke`] starts with. A read-only method never sees its caller, so
-    /// all who pass this may share one answer.
+    /// The check that [`Classes::invoke`] starts with. A read-only method never sees its caller or their
+    /// claims, so all who pass this may share one answer.
     pub fn authorize(
         &self,
         class: &str,
         id: &str,
         call: &runtime::Call,
-        caller: &Caller,
+        (caller, claims): (&Caller, &Claims),
     ) -> Result<(), Failure> {
         let (_, method) = self.find(class, &call.method)?;
-        method.audience.admit(caller, id, &call.args).map_err(Failure::within_limits)
+        method.admit(caller, Some(claims), id, &call.args).map_err(Failure::within_limits)
     }
 
     /// As much of [`authorize`](Self::authorize) as needs no arguments, for before they are read.
@@ -208,9 +220,9 @@ impl App {
         class: &str,
         id: &str,
         method: &str,
-        caller: &Caller,
+        (caller, claims): (&Caller, &Claims),
     ) -> Result<(), Failure> {
-        self.find(class, method)?.1.audience.admit_unread(caller, id)
+        self.find(class, method)?.1.admit_unread(caller, Some(claims), id)
     }
 
     /// Makes one attempt at an effect. The result is JSON. An error of the handler's own is the
@@ -299,8 +311,18 @@ impl App {
     }
 
     /// Whether [`serve`](Self::serve) would run a handler for this caller.
-    pub fn route_admits(&self, method: &http::Method, path: &str, caller: Option<&Caller>) -> bool {
-        self.router.admits(method, path, caller)
+    pub fn route_admits(
+        &self,
+        method: &http::Method,
+        path: &str,
+        caller: Option<&Caller>,
+        claims: &Claims,
+    ) -> bool {
+        self.router.admits(method, path, caller, claims)
+    }
+
+    pub fn route_takes_any_origin(&self, method: &http::Method, path: &str) -> bool {
+        self.router.takes_any_origin(method, path)
     }
 
     /// Answers a request for a path outside Roost's own, with a 404 if no route matches.
@@ -367,11 +389,11 @@ fn waiting_for(path: &str, caller: &Caller) -> Failure {
 fn check_call(
     class: &'static str,
     method: &MethodDefinition,
-    &Invocation { id, call, caller, .. }: &Invocation<'_>,
+    &Invocation { id, call, caller, claims, .. }: &Invocation<'_>,
     gaps: &Gaps,
     author: Author,
 ) -> Result<(), Failure> {
-    method.audience.admit(caller, id, &call.args)?;
+    method.admit(caller, claims, id, &call.args)?;
     match Carried::find_in_call(&method.arguments, class, call, gaps, author) {
         Some(Obstacle::LackingMember(path)) => Err(waiting_for(&path, caller)),
         Some(misread) => Err(misread.failure()),

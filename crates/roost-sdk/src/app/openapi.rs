@@ -76,16 +76,21 @@ fn path_item(
     schemas: &mut SchemaGenerator,
 ) -> Value {
     let responses = responses(signature, schemas);
+    let access = method.audience.access();
     let operation = |verb: &str, parameters: Vec<Value>| {
-        json!({
+        let mut operation = json!({
             "operationId": format!("{verb}_{class}_{}", method.name),
             "tags": [class],
             "description": method.doc,
             "parameters": parameters,
             "responses": responses,
-            "x-roost-users": method.audience.access() == Access::Users,
+            "x-roost-users": matches!(access, Access::Users | Access::Anyone),
             "x-roost-refusals": signature.refusals,
-        })
+        });
+        if access == Access::Anyone {
+            operation["security"] = optional_token();
+        }
+        operation
     };
     let id = json!({"name": "id", "in": "path", "required": true, "schema": text(ID_BYTES)});
     let mut key = header("Idempotency-Key", text(IDEMPOTENCY_KEY_BYTES));
@@ -103,6 +108,10 @@ fn path_item(
         item["get"] = operation("read", query.chain(headers).collect());
     }
     item
+}
+
+fn optional_token() -> Value {
+    json!([{}, {"token": []}])
 }
 
 fn route_operation(route: &Route, schemas: &mut SchemaGenerator) -> Value {
@@ -127,7 +136,7 @@ fn route_operation(route: &Route, schemas: &mut SchemaGenerator) -> Value {
         operation["responses"]["200"]["content"] = content(result);
     }
     if route.audience == Audience::Anyone {
-        operation["security"] = json!([{}, {"token": []}]);
+        operation["security"] = optional_token();
     }
     operation
 }

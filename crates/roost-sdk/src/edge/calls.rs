@@ -97,6 +97,10 @@ impl Objects for RequestCalls {
         self.objects.writes(call)
     }
 
+    fn admits_anyone(&self, call: &ObjectCall) -> bool {
+        self.objects.admits_anyone(call)
+    }
+
     fn mint_id(&self) -> String {
         self.objects.mint_id()
     }

@@ -28,7 +28,7 @@ use visitor_keys::AllowedKeys;
 
 use crate::runtime::{self, Address};
 use crate::shape::{Declared, Gaps};
-use crate::{Call, Caller, Class};
+use crate::{Call, Caller, Claims, Class};
 
 pub type Response = http::Response<Bytes>;
 
@@ -41,6 +41,11 @@ pub trait Objects: Send + Sync {
 
     /// Whether the call is of a method that can change its object.
     fn writes(&self, call: &ObjectCall) -> bool;
+
+    /// Whether the call is of a method that needs no token.
+    fn admits_anyone(&self, _call: &ObjectCall) -> bool {
+        false
+    }
 
     /// Told of a write that ignores its request's key. Says whether it may go all the same.
     fn excuses_unkeyed(&self, _write: &ObjectCall) -> bool {
@@ -66,7 +71,7 @@ pub struct ObjectCall {
     pub snapshot: bool,
 }
 
-/// Where a request came in. A host puts it among the request's extensions.
+/// Where a request came in, and what its user's token says. A host puts it among the request's extensions.
 #[doc(hidden)]
 #[derive(Clone)]
 pub struct Arrival {
@@ -74,11 +79,13 @@ pub struct Arrival {
     pub client_address: IpAddr,
     /// The client's, if the connection or a trusted proxy shows it.
     pub scheme: Option<&'static str>,
+    pub claims: Claims,
 }
 
 impl Default for Arrival {
     fn default() -> Self {
-        Self { site: "test".into(), client_address: Ipv4Addr::LOCALHOST.into(), scheme: None }
+        let client_address = Ipv4Addr::LOCALHOST.into();
+        Self { site: "test".into(), client_address, scheme: None, claims: Claims::default() }
     }
 }
 
@@ -108,6 +115,11 @@ impl Edge {
     /// `None` when a public route is called without a token.
     pub fn caller(&self) -> Option<&Caller> {
         self.caller.as_ref()
+    }
+
+    /// What the calling user's token says. Any other caller has none.
+    pub fn claims(&self) -> &Claims {
+        &self.arrival.claims
     }
 
     /// The name of the site that serves the request.
@@ -292,8 +304,12 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             ..
         } = self;
         Box::pin(async move {
-            let caller = caller.ok_or_else(Problem::no_token)?;
+            let idempotency_key = idempotency_key.filter(|_| caller.is_some());
+            let caller = caller.unwrap_or(Caller::VISITOR);
             let call = ObjectCall { to, call, caller, idempotency_key, each_time, snapshot };
+            if call.caller.is_visitor() && !objects.admits_anyone(&call) {
+                return Err(Problem::no_token());
+            }
             if let Some(key) = call.idempotency_key.as_deref().filter(|_| objects.writes(&call)) {
                 allowed_keys.check(key)?;
             }

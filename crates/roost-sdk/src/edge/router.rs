@@ -17,8 +17,8 @@ use serde_json::Value;
 use super::calls::RequestCalls;
 use super::guard::WriteGuard;
 use super::{Edge, Objects, Problem, Response};
-use crate::class::{SchemaFn, schema_of};
-use crate::{Caller, Failure, Priority};
+use crate::class::{RequiredClaims, SchemaFn, schema_of};
+use crate::{Caller, Claims, Failure, Priority};
 
 const RESERVED_PREFIXES: [&str; 4] = ["v1", "healthz", "metrics", "console"];
 
@@ -27,6 +27,8 @@ pub struct Route {
     pub(crate) method: Method,
     pub(crate) path: &'static str,
     pub(crate) audience: Audience,
+    claims: RequiredClaims,
+    takes_any_origin: bool,
     priority: Priority,
     pub(crate) doc: &'static str,
     pub(crate) body: Option<SchemaFn>,
@@ -40,22 +42,11 @@ pub(crate) enum Audience {
     Anyone,
 }
 
-impl Audience {
-    fn admit(self, caller: Option<&Caller>) -> Result<(), Problem> {
-        match (self, caller) {
-            (Self::Servers | Self::Users, None) => Err(Problem::no_token()),
-            (Self::Servers, Some(Caller::User(_))) => {
-                Err(Failure::Forbidden("this route is closed to users".into()).into())
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
 impl Route {
     pub fn new(method: Method, path: &'static str) -> Self {
         let (audience, priority) = (Audience::Servers, Priority::Normal);
-        Self { method, path, audience, priority, doc: "", body: None, result: None }
+        let (claims, takes_any_origin, body, result) = Default::default();
+        Self { method, path, audience, claims, takes_any_origin, priority, doc: "", body, result }
     }
 
     pub fn get(path: &'static str) -> Self {
@@ -74,6 +65,20 @@ impl Route {
     /// Admits anyone, with a token or without.
     pub fn public(self) -> Self {
         Self { audience: Audience::Anyone, ..self }
+    }
+
+    /// After [`users`](Self::users), admits only those whose tokens say this, such as `json!({"roles": "gate"})`.
+    ///
+    /// # Panics
+    /// Unless it is an object that asks for something of each name.
+    pub fn claims(self, required: Value) -> Self {
+        Self { claims: RequiredClaims::new(required), ..self }
+    }
+
+    /// Takes requests from any site's page, such as the form by which a bank sends a buyer back. So the
+    /// handler must not go by cookies. Only the pages in `cors_origins` can read its answers.
+    pub fn any_origin(self) -> Self {
+        Self { takes_any_origin: true, ..self }
     }
 
     /// Says how soon its requests are refused when a node has too many. Its calls of objects inherit it.
@@ -101,6 +106,17 @@ impl Route {
         let fixed = |schema: Value| -> SchemaFn { Box::new(move |_| schema.clone()) };
         Self { body: body.map(fixed), result: result.map(fixed), ..self }
     }
+
+    fn admit(&self, caller: Option<&Caller>, claims: &Claims) -> Result<(), Problem> {
+        match (self.audience, caller) {
+            (Audience::Anyone, _) => Ok(()),
+            (_, None) => Err(Problem::no_token()),
+            (Audience::Servers, Some(Caller::User(_))) => {
+                Err(Failure::Forbidden("this route is closed to users".into()).into())
+            }
+            (_, Some(caller)) => Ok(self.claims.admit(caller, Some(claims))?),
+        }
+    }
 }
 
 type Handler = dyn Fn(Edge) -> BoxFuture<'static, Result<Response, Problem>> + Send + Sync;
@@ -113,8 +129,13 @@ pub(crate) struct Router {
     pub routes: Vec<Route>,
 }
 
-/// The text is the route's name.
-type Entry = (Audience, Arc<Handler>, String, Priority);
+struct Entry {
+    /// Among the routes.
+    place: usize,
+    handler: Arc<Handler>,
+    name: String,
+}
+
 type Paths = matchit::Router<Entry>;
 type Match<'router, 'path> = matchit::Match<'router, 'path, &'router Entry>;
 
@@ -123,8 +144,11 @@ impl Router {
     where
         F: Future<Output = Result<Response, Problem>> + Send + 'static,
     {
-        let (method, path, audience) = (route.method.clone(), route.path, route.audience);
-        let priority = route.priority;
+        let (method, path, place) = (route.method.clone(), route.path, self.routes.len());
+        assert!(
+            route.claims.is_empty() || route.audience == Audience::Users,
+            "the route `{path}` requires claims, so it must be for users"
+        );
         self.routes.push(route);
         let prefix = path.strip_prefix('/').and_then(|rest| rest.split('/').next());
         assert!(
@@ -135,7 +159,7 @@ impl Router {
         let name = format!("{method} {path}");
         self.names.insert(name.clone());
         let inserted =
-            self.paths.entry(method).or_default().insert(path, (audience, handler, name, priority));
+            self.paths.entry(method).or_default().insert(path, Entry { place, handler, name });
         inserted.unwrap_or_else(|error| panic!("the route `{path}` cannot be added: {error}"));
     }
 
@@ -168,15 +192,29 @@ impl Router {
     }
 
     pub fn name(&self, method: &Method, path: &str) -> Option<&str> {
-        self.route(method, path).map(|matched| matched.value.2.as_str())
+        self.route(method, path).map(|matched| matched.value.name.as_str())
     }
 
     pub fn priority(&self, method: &Method, path: &str) -> Option<Priority> {
-        self.route(method, path).map(|matched| matched.value.3)
+        self.declared(method, path).map(|route| route.priority)
     }
 
-    pub fn admits(&self, method: &Method, path: &str, caller: Option<&Caller>) -> bool {
-        self.route(method, path).is_some_and(|matched| matched.value.0.admit(caller).is_ok())
+    pub fn admits(
+        &self,
+        method: &Method,
+        path: &str,
+        caller: Option<&Caller>,
+        claims: &Claims,
+    ) -> bool {
+        self.declared(method, path).is_some_and(|route| route.admit(caller, claims).is_ok())
+    }
+
+    pub fn takes_any_origin(&self, method: &Method, path: &str) -> bool {
+        self.declared(method, path).is_some_and(|route| route.takes_any_origin)
+    }
+
+    fn declared(&self, method: &Method, path: &str) -> Option<&Route> {
+        self.route(method, path).map(|matched| &self.routes[matched.value.place])
     }
 
     /// `HEAD` goes to the `GET` route, unless it has its own.
@@ -203,8 +241,8 @@ impl Router {
     fn find(&self, mut edge: Edge) -> Result<(Arc<Handler>, Edge), Problem> {
         let matched = self.route(edge.request.method(), edge.request.uri().path());
         let matched = matched.expect("a request with no route has been refused");
-        let (audience, handler, ..) = matched.value;
-        audience.admit(edge.caller.as_ref())?;
+        let Entry { place, handler, .. } = matched.value;
+        self.routes[*place].admit(edge.caller(), edge.claims())?;
         for (name, encoded) in matched.params.iter() {
             let value = percent_decode_str(encoded).decode_utf8();
             let value = value.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, "bad_path", why));

@@ -37,7 +37,7 @@ impl Attendance {
     pub fn leave(self) {
         self.world.host().visits.open.remove(&self.visit);
         let exit = Step::Exit { lease: LEASE.name, visit: self.visit }.call();
-        let exited = self.world.host().call(&self.object, &exit, &self.world.caller);
+        let exited = self.world.host().call(&self.object, &exit, self.world.asker());
         exited.expect("the build still has the visitor's class");
     }
 }
@@ -72,8 +72,9 @@ impl World {
         host.visits.last_number += 1;
         let (visit, caller) = (host.visits.last_number, self.caller.clone());
         let entry = Step::enter(LEASE, visit, join).call();
-        host.call(&object, &entry, &caller)?;
-        let open = OpenVisit { object: object.clone(), entry, caller, enters_at: None };
+        host.call(&object, &entry, self.asker())?;
+        let claims = self.arrival.claims.clone();
+        let open = OpenVisit { object: object.clone(), entry, caller, claims, enters_at: None };
         host.visits.open.insert(visit, open);
         let world = Self {
             host: self.host.clone(),
@@ -94,6 +95,6 @@ impl World {
         let app = self.host().app();
         let method = app.class(class).and_then(|class| class.method(&call.method));
         method.filter(|it| is_right_kind(it.kind)).ok_or(Failure::NoSuchMethod)?;
-        app.authorize(class, id, call, &self.caller)
+        app.authorize(class, id, call, self.asker())
     }
 }

@@ -25,7 +25,7 @@ use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
 use crate::shape::{Carried, Gaps, Misfit};
-use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
+use crate::{App, Call, Caller, Claims, Class, Effect, Failure, Outcome, Timestamp};
 
 /// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
 ///
@@ -53,21 +53,39 @@ impl World {
 
     /// The same world, as the user `name` sees it.
     pub fn user(&self, name: &str) -> Self {
-        Self {
-            host: Arc::clone(&self.host),
-            caller: Caller::User(name.into()),
-            arrival: self.arrival.clone(),
-        }
+        self.user_with_claims(name, serde_json::json!({}))
+    }
+
+    /// The same, for a user whose token says this, such as `json!({"roles": ["gate"]})`.
+    pub fn user_with_claims(&self, name: &str, claims: serde_json::Value) -> Self {
+        let serde_json::Value::Object(claims) = claims else { panic!("claims are a JSON object") };
+        let arrival = Arrival { claims: claims.into(), ..self.arrival.clone() };
+        Self { host: Arc::clone(&self.host), caller: Caller::User(name.into()), arrival }
+    }
+
+    /// The same world, as someone with no token sees it.
+    pub fn visitor(&self) -> Self {
+        self.user("")
+    }
+
+    /// For the tests of Roost's own objects, whose methods are all internal.
+    #[doc(hidden)]
+    pub fn itself(&self) -> Self {
+        Self { caller: Caller::Itself, ..self.visitor() }
+    }
+
+    fn asker(&self) -> (&Caller, &Claims) {
+        (&self.caller, &self.arrival.claims)
     }
 
     /// The same world, whose routes see this site and client address. They are `test` and 127.0.0.1 otherwise.
     pub fn arriving(&self, site: &str, client_address: std::net::IpAddr) -> Self {
-        let arrival = Arrival { site: site.into(), client_address, scheme: None };
+        let arrival = Arrival { site: site.into(), client_address, ..self.arrival.clone() };
         Self { host: Arc::clone(&self.host), caller: self.caller.clone(), arrival }
     }
 
     pub fn call<C: Class, R: DeserializeOwned>(&self, id: &str, call: Call<C, R>) -> Outcome<R> {
-        let json = self.host().call(&address(C::NAME, id), &call.untyped, &self.caller)?;
+        let json = self.host().call(&address(C::NAME, id), &call.untyped, self.asker())?;
         Ok(serde_json::from_slice(&json).expect("the result reads back as its own type"))
     }
 
@@ -78,14 +96,14 @@ impl World {
 
     #[doc(hidden)]
     pub fn start_in<R>(&self, class: &str, id: &str, call: &runtime::Call) -> StartedCall<R> {
-        let slot = self.host().start(&address(class, id), call, &self.caller);
+        let slot = self.host().start(&address(class, id), call, self.asker());
         StartedCall { slot, result: PhantomData }
     }
 
     /// A call as it arrives over HTTP, for input that the types would not allow.
     pub fn call_json(&self, class: &str, id: &str, method: &str, args: &str) -> Outcome<String> {
         let call = runtime::Call { method: method.into(), args: args.to_owned().into() };
-        let json = self.host().call(&address(class, id), &call, &self.caller)?;
+        let json = self.host().call(&address(class, id), &call, self.asker())?;
         Ok(String::from_utf8_lossy(&json).into_owned())
     }
 

@@ -27,6 +27,7 @@ pub struct StartedRequest {
 }
 
 struct WorldObjects {
+    claims: crate::Claims,
     host: Arc<Mutex<Host>>,
     /// A call has found that its answer needs the test's next step.
     is_waiting: Arc<AtomicBool>,
@@ -52,8 +53,10 @@ impl World {
     fn serve(&self, mut request: http::Request<Bytes>, may_wait: bool) -> StartedRequest {
         request.extensions_mut().insert(self.arrival.clone());
         let (app, host) = (self.host().app(), Arc::clone(&self.host));
-        let objects = Arc::new(WorldObjects { host, is_waiting: Arc::default(), may_wait });
-        let response = app.serve(request, Some(self.caller.clone()), objects.clone());
+        let claims = self.arrival.claims.clone();
+        let objects = Arc::new(WorldObjects { host, claims, is_waiting: Arc::default(), may_wait });
+        let caller = Some(self.caller.clone()).filter(|it| !it.is_visitor());
+        let response = app.serve(request, caller, objects.clone());
         StartedRequest { response, objects }
     }
 }
@@ -80,7 +83,7 @@ impl Objects for WorldObjects {
         if let Err(refusal) = require_valid_id(&call.to.id) {
             return Box::pin(ready(Err(refusal)));
         }
-        let slot = lock(&self.host).start(&call.to, &call.call, &call.caller);
+        let slot = lock(&self.host).start(&call.to, &call.call, (&call.caller, &self.claims));
         let (is_waiting, may_wait) = (Arc::clone(&self.is_waiting), self.may_wait);
         let app = lock(&self.host).app();
         let methods = app.class(&call.to.class).map_or(&[][..], |it| &it.methods);
@@ -101,6 +104,12 @@ impl Objects for WorldObjects {
 
     fn writes(&self, call: &ObjectCall) -> bool {
         lock(&self.host).writes(&call.to.class, &call.call.method)
+    }
+
+    fn admits_anyone(&self, ObjectCall { to, call, .. }: &ObjectCall) -> bool {
+        let app = lock(&self.host).app();
+        let method = app.class(&to.class).and_then(|class| class.method(&call.method));
+        method.is_some_and(|it| it.access == crate::runtime::Access::Anyone)
     }
 
     fn mint_id(&self) -> String {

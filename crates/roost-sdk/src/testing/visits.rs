@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::runtime::{Address, Call};
-use crate::{Caller, Timestamp};
+use crate::{Caller, Claims, Timestamp};
 
 /// A gateway finds out at its next renewal that the object has forgotten a visit.
 const RENEW_AFTER: Duration = Duration::from_secs(2);
@@ -16,6 +16,7 @@ pub struct OpenVisit {
     pub object: Address,
     pub entry: Call,
     pub caller: Caller,
+    pub claims: Claims,
     /// `None` while the object has the visit.
     pub enters_at: Option<Timestamp>,
 }

@@ -241,6 +241,7 @@ fn failure_after_0_3(app: App, row: Value, retired: Option<&str>) -> Option<Fail
         record.import(&record.retirement_of_unseen(path).unwrap()).unwrap();
     }
     let turn = Invocation {
+        claims: None,
         class: "shelf",
         id: "a",
         call: &Call { method: "rewrite".into(), args: "{}".into() },

@@ -118,6 +118,7 @@ fn invoke(
 ) -> Result<Bytes, Failure> {
     let rows = rows.iter().map(|it| (Bytes::from(it.0), Bytes::from(it.1)));
     let invocation = Invocation {
+        claims: None,
         class: "hall",
         id: "h",
         call: &Call { method: method.into(), args: args.into() },

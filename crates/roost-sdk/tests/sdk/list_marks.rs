@@ -50,8 +50,17 @@ impl StoredWall {
     fn like_at(&mut self, version: u64) -> Vec<u32> {
         let (call, caller) = (&Call { method: "like".into(), args: "{}".into() }, &Caller::Itself);
         let (time, rows) = (Timestamp(1), Arc::new(self.clone()));
-        let turn =
-            Invocation { class: "wall", id: "w", call, caller, time, version, schema: None, rows };
+        let turn = Invocation {
+            class: "wall",
+            id: "w",
+            call,
+            caller,
+            claims: None,
+            time,
+            version,
+            schema: None,
+            rows,
+        };
         let done = App::new().with_class::<Wall>().invoke(turn).unwrap();
         self.rows.extend(done.changes.rows.into_iter().map(|(key, json)| (key, json.unwrap())));
         let page: ListPage<bool> = serde_json::from_slice(&done.result).unwrap();

@@ -144,6 +144,7 @@ fn they_fit_that_releases_record_and_only_a_member_that_is_gone_holds_anything_u
         });
         let fails = |method: &str, args: String, row: String| {
             let invocation = Invocation {
+                claims: None,
                 class: "shop",
                 id: "s",
                 call: &Call { method: method.into(), args: args.into() },

@@ -195,6 +195,7 @@ fn where_only_manifests_admitted_that_member_the_old_build_does_not_read_it() {
     let gaps = record.gaps_of(&old.description()).into();
     let read = |row: &'static str| {
         let invocation = Invocation {
+            claims: None,
             class: "till",
             id: "t",
             call: &Call { method: "ticket".into(), args: "{}".into() },

@@ -2,6 +2,7 @@
 
 mod admin;
 mod age;
+mod encoding;
 mod key_scope;
 mod postponed;
 
@@ -9,7 +10,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_api::runtime::{Call, Caller, DeployNumber, Failure};
+use roost_api::runtime::{Call, Caller, Claims, DeployNumber, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -25,24 +26,24 @@ use crate::rows::row_cost;
 use crate::time::Timestamp;
 use crate::trace::TraceId;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// `encoding` says which of its parts are sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub object: ObjectKey,
     pub operation: Operation,
     pub caller: Caller,
+    /// Only a user's write has them, from wire version 8 on. No other request's answer depends on them.
+    pub claims: Option<Claims>,
     pub key: Option<IdempotencyKey>,
     /// Where to put the object if this request creates it. The default is the caller's site.
     pub birth_site: Option<SiteId>,
     /// Boxed, since most requests have none.
     pub trace: Option<Box<TraceId>>,
     /// For its gateway, which takes a write without it as just sent.
-    #[serde(skip)]
     pub sent: Option<SendTime>,
     /// For its gateway too. A backup has the write after all that its client had been told by then.
-    #[serde(skip)]
     pub client_stamp: Option<Timestamp>,
     /// For its gateway too.
-    #[serde(skip)]
     pub rank: Rank,
 }
 
@@ -82,6 +83,7 @@ impl Request {
             object,
             operation,
             caller,
+            claims: None,
             key: None,
             birth_site: None,
             trace: None,
@@ -99,6 +101,11 @@ impl Request {
             prefetch(&args[..], 1);
         }
         self.key.iter().for_each(|key| prefetch(key.text.as_bytes(), 1));
+    }
+
+    /// The size of those of its parts that can be large.
+    pub fn payload_bytes(&self) -> usize {
+        self.operation.payload_bytes() + self.claims.as_ref().map_or(0, |it| it.json().len())
     }
 
     pub fn flow(&self) -> Flow {

@@ -48,7 +48,7 @@ const edge = {
   },
   mintId: () => host.mintId(),
 } satisfies Partial<Edge>;
-for (const name of ["params", "caller", "site", "clientAddress"] as const) {
+for (const name of ["params", "caller", "claims", "site", "clientAddress"] as const) {
   defineLazily(edge, name, () => part(name));
 }
 

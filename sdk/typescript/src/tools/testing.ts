@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { App } from "../app.js";
 import type { Effect } from "../effect.js";
+import type { Claims } from "../host.js";
 import type { ArgumentList, Class, Remote, Signatures } from "../stub.js";
 import { bundle } from "./bundle.js";
 import { send } from "./world-process.js";
@@ -64,10 +65,10 @@ const waitingCalls: (() => void)[] = [];
 
 /** An app's objects in memory, called as a server unless `user` says otherwise. */
 export class World<A extends App> {
-  readonly #identity: { world: number; user?: string };
+  readonly #identity: { world: number; user?: string; claims?: Claims };
 
-  private constructor(world: number, user?: string) {
-    this.#identity = { world, user };
+  private constructor(world: number, user?: string, claims?: Claims) {
+    this.#identity = { world, user, claims };
   }
 
   /** `entry` is the path of the file whose default export is the app. */
@@ -84,12 +85,17 @@ export class World<A extends App> {
     } finally {
       await rm(folder, { recursive: true });
     }
-    return new World(this.#identity.world, this.#identity.user);
+    return new World(this.#identity.world, this.#identity.user, this.#identity.claims);
   }
 
   /** The same world, as that user sees it. */
-  user(name: string): World<A> {
-    return new World(this.#identity.world, name);
+  user(name: string, claims?: Claims): World<A> {
+    return new World(this.#identity.world, name, claims);
+  }
+
+  /** The same world, as someone with no token sees it. */
+  visitor(): World<A> {
+    return this.user("");
   }
 
   /**

@@ -183,7 +183,8 @@ export class Response extends Body {
   }
 
   clone(): Response {
-    return Object.assign(new Response(this[content], this), { url: this.url });
+    const { status, statusText, headers, url } = this;
+    return Object.assign(new Response(this[content], { statusText, headers }), { status, url });
   }
 }
 
@@ -205,7 +206,8 @@ export function fetch(input: string | URL | Request, init?: RequestInit): Promis
     const respond = ([error, head, body]: Fetched) => {
       if (error !== undefined) throw new TypeError(`fetch failed: ${error}`);
       const { status, statusText } = head;
-      const response = Object.assign(new Response(body, { status, statusText }), { url });
+      // A server may give a status that the constructor would refuse, such as 999.
+      const response = Object.assign(new Response(body, { statusText }), { status, url });
       receive(response, head.headers);
       if (request.redirect !== "manual" && REDIRECTS.includes(response.status)) {
         throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');

@@ -6,8 +6,7 @@
 
 pub mod console;
 mod cpu_quota;
-#[cfg(feature = "typescript")]
-mod fetch;
+pub(crate) mod fetch;
 mod loader;
 mod running;
 mod serving;

@@ -22,6 +22,8 @@ pub struct Gate {
     callers: [CachePadded<Mutex<Rates<Arc<Identity>>>>; STRIPES],
     stripes: RandomState,
     pub tenants: Mutex<Rates<String>>,
+    /// By tenant. They have a quota apart, so that they cannot use up that of its users.
+    pub tenants_visitors: Mutex<Rates<String>>,
     pub joins: Mutex<Rates<()>>,
     pub watches: Mutex<HashMap<Arc<Identity>, usize>>,
 }
@@ -41,6 +43,7 @@ impl Default for Gate {
             callers: Default::default(),
             stripes: RandomState::default(),
             tenants: Mutex::default(),
+            tenants_visitors: Mutex::default(),
             joins: Mutex::default(),
             watches: Mutex::default(),
         }

@@ -423,6 +423,7 @@ mod tests {
 
     fn account(memory: &Memory, tenant: &str, caller: Caller) -> Account {
         memory.account(Some(&Arc::new(Identity {
+            address: None,
             tenant: tenant.into(),
             caller,
             is_admin: false,

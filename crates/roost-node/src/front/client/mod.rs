@@ -7,6 +7,7 @@ pub mod connections;
 mod gate;
 mod hoards;
 mod in_flight;
+pub mod label;
 mod memory;
 mod pace;
 mod rate;

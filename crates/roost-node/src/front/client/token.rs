@@ -1,5 +1,7 @@
-//! Checks tokens: JWTs that name, by `kid`, one of the configuration's public keys.
+//! Checks tokens: JWTs that name, by `kid`, one of the configuration's public keys, or one that a
+//! tenant's sign-in service publishes.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,16 +9,25 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, Validation};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
-use roost_config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, TokenKey, public_key};
+use roost_config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, KeySet, TokenKey, public_key};
 use roost_core::time::Timestamp;
-use roost_sdk::runtime::Caller;
+use roost_sdk::runtime::{Caller, Claims};
 use serde::Deserialize;
 
+use super::admission::Who;
+use super::label::Label;
 use super::signatures;
+use crate::control::key_sets::{KeySets, PublishedKey};
+use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
 use crate::reply::Problem;
 
 /// A token is good this long before its `nbf`, since its issuer's clock may be ahead.
 const EARLY_BY: Duration = Duration::from_secs(60);
+/// A set that is fetched this long after a token's `iat` has its key, or never will. Issuers round that
+/// time down, and their clocks may be behind.
+const PUBLISHED_WITHIN: Duration = Duration::from_secs(2);
+/// The code of a refusal that a fresh look at a key set may overturn.
+pub const UNKNOWN_KEY: &str = "unknown_key";
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
 /// A signature costs more than the rest of a request, so each thread remembers this many bytes of tokens.
@@ -30,13 +41,28 @@ pub struct Identity {
     pub is_admin: bool,
     /// It may change its own tenant's app and secrets, and read that app's log.
     pub is_deployer: bool,
+    /// What tells a visitor from others, for their limits. Of IPv6 it has only the first 64 bits.
+    pub address: Option<IpAddr>,
+}
+
+impl Identity {
+    pub fn who(&self) -> Who<'_> {
+        self.address.map_or_else(|| Who::of(&self.tenant, &self.caller), Who::Visitor)
+    }
+
+    /// By which a block names it.
+    pub fn digest(&self) -> Option<u64> {
+        self.address.map(digest_of_visitor).or_else(|| digest_of_caller(&self.caller))
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Grant {
     pub identity: Arc<Identity>,
+    /// No part of the identity, or a user would get a fresh share of each limit with each token.
+    pub claims: Claims,
     pub expires: Timestamp,
-    /// `None` if tokens are off.
+    /// `None` if there is no token.
     signed_by: Option<Arc<SigningKey>>,
 }
 
@@ -44,6 +70,8 @@ pub struct Grant {
 #[derive(Debug)]
 struct SigningKey {
     key: TokenKey,
+    /// If it is of a key set.
+    published: Option<Arc<PublishedKey>>,
     changes: usize,
     /// When it signed the token, if that says.
     issued: Option<Timestamp>,
@@ -55,7 +83,15 @@ impl SigningKey {
         let still_signs = |key: &TokenKey| {
             key.is_same_key_as(&self.key) && (!key.users_only || matches!(caller, Caller::User(_)))
         };
-        config.change_count() == self.changes || config.token_keys.iter().any(still_signs)
+        let is_listed = || match &self.published {
+            Some(published) => config.key_sets.contains(&published.set),
+            None => config.token_keys.iter().any(still_signs),
+        };
+        !self.is_dropped() && (config.change_count() == self.changes || is_listed())
+    }
+
+    fn is_dropped(&self) -> bool {
+        self.published.as_ref().is_some_and(|it| it.is_dropped())
     }
 
     /// A tenant's own keys go with it, so their tokens need no such check.
@@ -65,7 +101,7 @@ impl SigningKey {
 }
 
 #[derive(Deserialize)]
-struct Claims {
+struct Payload {
     sub: String,
     /// In seconds, which may have a fraction.
     exp: f64,
@@ -74,7 +110,7 @@ struct Claims {
     #[serde(default)]
     iat: serde_json::Value,
     #[serde(flatten)]
-    others: serde_json::Value,
+    others: serde_json::Map<String, serde_json::Value>,
 }
 
 /// The claims that only Roost's own tokens have. A sign-in service may mean anything by these names.
@@ -96,11 +132,37 @@ enum Role {
 }
 
 impl Grant {
-    /// Every caller's, where tokens are off.
+    /// That of a request with no token, on a cluster that needs none.
     pub fn open() -> Self {
         let (tenant, caller) = (DEFAULT_TENANT.into(), Caller::Server(String::new()));
-        let identity = Arc::new(Identity { tenant, caller, is_admin: true, is_deployer: false });
-        Self { identity, expires: Timestamp(u64::MAX), signed_by: None }
+        Self::unsigned(Identity {
+            tenant,
+            caller,
+            is_admin: true,
+            is_deployer: false,
+            address: None,
+        })
+    }
+
+    /// It gives a right only to the methods that admit anyone.
+    pub fn of_visitor(tenant: &str, address: IpAddr) -> Self {
+        let (tenant, caller, address) = (tenant.into(), Caller::VISITOR, Some(address));
+        Self::unsigned(Identity { tenant, caller, is_admin: false, is_deployer: false, address })
+    }
+
+    fn unsigned(identity: Identity) -> Self {
+        let (identity, claims) = (Arc::new(identity), Claims::default());
+        Self { identity, claims, expires: Timestamp(u64::MAX), signed_by: None }
+    }
+
+    /// As an app's checks take it.
+    pub fn asker(&self) -> (&Caller, &Claims) {
+        (&self.identity.caller, &self.claims)
+    }
+
+    /// For a request that may write.
+    pub fn users_claims(&self) -> Option<Claims> {
+        matches!(self.identity.caller, Caller::User(_)).then(|| self.claims.clone())
     }
 
     /// Whether the token is still good, which a long-lived connection asks again and again.
@@ -113,10 +175,14 @@ impl Grant {
 
     /// A request may outlast its token's time, but not its key or its tenant.
     pub fn check_not_withdrawn(&self, config: &ClusterConfig) -> Result<(), Problem> {
-        let Some(signed_by) = &self.signed_by else { return Ok(()) };
+        let has_tenant = || config.tenants.contains_key(&self.identity.tenant);
+        let Some(signed_by) = &self.signed_by else {
+            let is_good = self.identity.address.is_none() || has_tenant();
+            return is_good.then_some(()).ok_or_else(Problem::no_token);
+        };
         if !signed_by.is_trusted_for(&self.identity.caller, config) {
             Err(bad_token("its key has been withdrawn"))
-        } else if !config.tenants.contains_key(&self.identity.tenant) {
+        } else if !has_tenant() {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
         } else if signed_by.signed_before_return_of(&self.identity.tenant, config) {
             Err(bad_token("it is from before its tenant was added again"))
@@ -148,9 +214,10 @@ impl Default for Tokens {
 }
 
 impl Tokens {
-    pub fn grant(
+    /// What the token grants if its signature is good. It must still be [checked](Grant::check).
+    pub fn verified(
         &mut self,
-        config: &ClusterConfig,
+        (config, key_sets): (&ClusterConfig, &KeySets),
         token: &str,
         now: Timestamp,
     ) -> Result<Grant, Problem> {
@@ -158,40 +225,101 @@ impl Tokens {
         if changes != self.changes {
             *self = Self { changes, ..Self::default() };
         }
-        let grant = match self.verified.get(token) {
-            Some(grant) => grant.clone(),
-            None => {
-                let grant = verify(config, token, now)?;
-                self.verified.insert(token.into(), grant.clone());
-                grant
+        match self.verified.get(token) {
+            // Its key may have been published again.
+            Some(grant) if !grant.signed_by.as_deref().is_some_and(SigningKey::is_dropped) => {
+                Ok(grant.clone())
             }
-        };
-        grant.check(config, now)?;
-        Ok(grant)
+            _ => {
+                let grant = verify(config, key_sets, token, now)?;
+                self.verified.insert(token.into(), grant.clone());
+                Ok(grant)
+            }
+        }
     }
 }
 
-fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, Problem> {
+/// Several services may have a key of one id, so the signature and the audience decide.
+fn verify(
+    config: &ClusterConfig,
+    key_sets: &KeySets,
+    token: &str,
+    now: Timestamp,
+) -> Result<Grant, Problem> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err(bad_token("it is too long"));
     }
     let header = jsonwebtoken::decode_header(token).map_err(|_| bad_token("it is not a JWT"))?;
-    let key = config.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
-    let key = key.ok_or_else(|| bad_token("its `kid` names no key of this cluster"))?;
+    let registered = config.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
+    let mut refusal = match registered.map(|key| verify_by(config, key, None, token, now)) {
+        Some(Ok(grant)) => return Ok(grant),
+        verdict => verdict.and_then(Result::err),
+    };
+    let published = key_sets.keys_named(config, header.kid.as_deref().unwrap_or_default());
+    let mut granted: Option<Grant> = None;
+    for key in &published {
+        match (verify_by(config, &key.key, Some(key), token, now), &granted) {
+            // A service could publish another's key, to draw that one's users into its own tenant.
+            (Ok(grant), Some(other)) if grant.identity != other.identity => {
+                return Err(bad_token("the key sets of two tenants both take it"));
+            }
+            (Ok(grant), _) => granted = Some(grant),
+            (Err(problem), _) => refusal = Some(problem),
+        }
+    }
+    granted.ok_or_else(|| {
+        let lacks_its_key = |set: &&KeySet| published.iter().all(|key| key.set != **set);
+        let label = Label::of(token).unwrap_or_default();
+        let fetched = label.sets_in(config).filter(lacks_its_key).map(|it| key_sets.fetched(it));
+        match fetched.min() {
+            Some(fetched) => unknown_key(fetched, label.issued()),
+            None => refusal.unwrap_or_else(|| bad_token("its `kid` names no key of this cluster")),
+        }
+    })
+}
+
+/// For a token that is meant for a key set which lacked its key when it was `fetched`.
+fn unknown_key(fetched: Option<Timestamp>, issued: Option<Timestamp>) -> Problem {
+    let Some(fetched) = fetched else {
+        return Problem::new(
+            503,
+            UNKNOWN_KEY,
+            "this node has yet to get the sign-in service's keys",
+        );
+    };
+    let detail =
+        "the token is refused: its `kid` names no key that its sign-in service has published";
+    let mut problem = Problem::new(401, UNKNOWN_KEY, detail);
+    problem.retryable = issued.is_some_and(|issued| issued + PUBLISHED_WITHIN > fetched);
+    problem
+}
+
+fn verify_by(
+    config: &ClusterConfig,
+    key: &TokenKey,
+    published: Option<&Arc<PublishedKey>>,
+    token: &str,
+    now: Timestamp,
+) -> Result<Grant, Problem> {
     let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
     signatures::install_provider();
     let validation = validation(config, key, algorithm);
-    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
-    let Claims { sub, exp, nbf, iat, others } = claims.map_err(|why| explain(key, &why))?.claims;
+    let payload = jsonwebtoken::decode::<Payload>(token, &public_key, &validation);
+    let Payload { sub, exp, nbf, iat, mut others } =
+        payload.map_err(|why| explain(key, &why))?.claims;
     if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
         return Err(bad_token("its `nbf` has not come"));
     }
     if !(1..=MAX_SUBJECT_BYTES).contains(&sub.len()) {
         return Err(bad_token(format!("`sub` has 1 to {MAX_SUBJECT_BYTES} bytes")));
     }
+    others.remove("aud");
     let Rights { tenant, role } = match key.users_only {
         true => Rights::default(),
-        false => serde_json::from_value(others).map_err(bad_token)?,
+        false => {
+            let own = ["tenant", "role"].into_iter().filter_map(|it| others.remove_entry(it));
+            serde_json::from_value(own.collect()).map_err(bad_token)?
+        }
     };
     let tenant = tenant.or(key.tenant.clone()).unwrap_or_else(|| DEFAULT_TENANT.into());
     let (is_admin, is_deployer) = (role == Role::Admin, role == Role::Deployer);
@@ -202,14 +330,17 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
             "the token's key cannot grant what it claims",
         ));
     }
-    let caller = if role == Role::User { Caller::User(sub) } else { Caller::Server(sub) };
+    let (caller, claims) = match role {
+        Role::User => (Caller::User(sub), others.into()),
+        _ => (Caller::Server(sub), Claims::default()),
+    };
+    let (key, published, changes) = (key.clone(), published.cloned(), config.change_count());
     let issued = iat.as_f64().map(timestamp);
     Ok(Grant {
-        identity: Arc::new(Identity { tenant, caller, is_admin, is_deployer }),
+        identity: Arc::new(Identity { tenant, caller, is_admin, is_deployer, address: None }),
+        claims,
         expires: timestamp(exp),
-        signed_by: Some(
-            SigningKey { key: key.clone(), changes: config.change_count(), issued }.into(),
-        ),
+        signed_by: Some(SigningKey { key, published, changes, issued }.into()),
     })
 }
 
@@ -244,7 +375,7 @@ fn explain(key: &TokenKey, error: &jsonwebtoken::errors::Error) -> Problem {
 }
 
 /// Saturates at both ends.
-fn timestamp(seconds: f64) -> Timestamp {
+pub(super) fn timestamp(seconds: f64) -> Timestamp {
     Timestamp((seconds * 1000.0) as u64)
 }
 

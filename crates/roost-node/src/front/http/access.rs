@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use http::Method;
+use roost_config::{DEFAULT_TENANT, Mode};
 use roost_sdk::runtime::Caller;
 
 use super::head::Head;
-use super::health;
+use super::{health, objects, visitors};
 use crate::clock;
 use crate::front::Front;
+use crate::front::client::label::Label;
 use crate::front::client::token::{Grant, Identity};
 use crate::reply::{Name, Problem};
 
@@ -20,11 +23,15 @@ const INFORMED_POLL: Duration = Duration::from_millis(5);
 /// These describe the node and the cluster, which an operator must see even on a node that is alone.
 const DESCRIPTIONS: [&str; 3] = ["/v1/cluster", "/v1/admin/node", "/v1/admin/charter"];
 
-/// Holds a request with a token until the node can know whether its key has been removed.
+/// Holds a request whose answer depends on keys or settings, until the node can know that it has the
+/// cluster's latest.
 pub async fn until_informed(node: &Front, request: &Head) -> Result<(), Problem> {
     let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.path());
+    let depends = token_in(request).is_some()
+        || request.path().starts_with(objects::CALLS)
+        || [Name::Origin, Name::ForwardedFor].into_iter().any(|it| request.headers.has(it));
     // A probe needs no token, so one that it brings anyway must not hold it up.
-    if only_asks || health::is_probe(request.path()) || token_in(request).is_none() {
+    if only_asks || health::is_probe(request.path()) || !depends {
         return Ok(());
     }
     let informed = async {
@@ -39,15 +46,36 @@ pub async fn until_informed(node: &Front, request: &Head) -> Result<(), Problem>
 
 /// `None` if the request needs a token and has none.
 pub fn identify(node: &Front, request: &Head) -> Result<Option<Grant>, Problem> {
-    let gate = &node.clients.gate;
-    if node.is_open() {
-        return Ok(Some(gate.open.here().clone()));
+    let (gate, config) = (&node.clients.gate, node.folder().glance());
+    let open = || node.is_open().then(|| gate.open.here().clone());
+    let token = token_in(request).filter(|_| config.mode != Mode::TestBed);
+    let Some(token) = token else { return Ok(open()) };
+    if token.starts_with(visitors::TOKEN_PREFIX) {
+        return Ok(None);
     }
-    let Some(token) = token_in(request) else { return Ok(None) };
-    gate.tokens.here().lock().grant(&node.folder().glance(), token, clock::wall()).map(Some)
+    let (keys, now) = ((&**config, &node.control.key_sets), clock::wall());
+    let grant = gate.tokens.here().lock().verified(keys, token, now)?;
+    // Every command sends one. Under `roost dev` it has the same rights as none, and is the same caller.
+    if node.is_open() && grant.identity.is_admin && grant.identity.tenant == DEFAULT_TENANT {
+        return Ok(open());
+    }
+    grant.check(&config, now).map(|()| Some(grant))
 }
 
-fn token_in(request: &Head) -> Option<&str> {
+/// Whether a token that was refused was never meant for this cluster, as a webhook's own secret is not.
+pub fn has_foreign_token(node: &Front, request: &Head) -> bool {
+    !token_in(request).and_then(Label::of).is_some_and(|it| it.is_for(&node.folder().glance()))
+}
+
+/// Waits for a fresh look at the key sets that the request's token is meant for.
+pub async fn look_for_key(node: &Front, request: &Head) {
+    let (config, label) = (node.folder().config(), token_in(request).and_then(Label::of));
+    let sets = label.iter().flat_map(|it| it.sets_in(&config));
+    join_all(Vec::from_iter(sets).into_iter().map(|set| node.control.key_sets.look_again(set)))
+        .await;
+}
+
+pub fn token_in(request: &Head) -> Option<&str> {
     let in_header = request.ascii(Name::Authorization).and_then(|value| {
         let (scheme, token) = value.split_once(' ')?;
         scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
@@ -85,17 +113,18 @@ pub fn require_open(node: &Front, tenant: &str) -> Result<(), Problem> {
 
 /// Counts one request against the caller's rate and the tenant's quota.
 pub fn charge(node: &Front, identity: &Arc<Identity>) -> Result<(), Problem> {
-    if node.is_open() {
+    if is_unlimited(node, identity) {
         return Ok(());
     }
     let (gate, now) = (&node.clients.gate, clock::instant());
     let rate = rate_of(node, identity);
     if !gate.callers_like(identity).lock().admit(identity, rate, now) {
-        let detail = format!("a caller may make {rate} requests a second");
+        let detail = format!("{} may make {rate} requests a second", in_words(identity));
         return Err(Problem::new(429, "rate_limited", detail));
     }
+    let quotas = if identity.address.is_some() { &gate.tenants_visitors } else { &gate.tenants };
     match quota_of(node, identity) {
-        Some(quota) if !gate.tenants.lock().admit(&identity.tenant, quota, now) => {
+        Some(quota) if !quotas.lock().admit(&identity.tenant, quota, now) => {
             let detail = format!("the tenant may make {quota} requests a second at each node");
             Err(Problem::new(429, "over_quota", detail))
         }
@@ -112,10 +141,20 @@ pub fn refund(node: &Front, identity: &Arc<Identity>) {
     }
 }
 
+/// On an open node, all who bring no token are one server.
+fn is_unlimited(node: &Front, identity: &Identity) -> bool {
+    node.is_open() && matches!(identity.caller, Caller::Server(_))
+}
+
+fn in_words(identity: &Identity) -> &'static str {
+    if identity.address.is_some() { "an address with no token" } else { "a caller" }
+}
+
 fn rate_of(node: &Front, identity: &Identity) -> u32 {
     let limits = &node.folder().settings.limits;
+    let of_visitor = identity.address.and(limits.visitor_requests_per_second);
     match identity.caller {
-        Caller::User(_) => limits.user_requests_per_second,
+        Caller::User(_) => of_visitor.unwrap_or(limits.user_requests_per_second),
         _ => limits.server_requests_per_second,
     }
 }
@@ -138,15 +177,15 @@ pub struct WatchPermit(pub Front, pub Arc<Identity>);
 impl WatchPermit {
     pub fn take(node: &Front, identity: &Arc<Identity>) -> Result<Self, Problem> {
         let limits = &node.folder().settings.limits;
+        let of_visitor = identity.address.and(limits.visitor_watches);
         let limit = match identity.caller {
-            // On an open node, all who bring no token are one caller.
-            Caller::Server(_) if node.is_open() => usize::MAX,
-            Caller::User(_) => limits.user_watches,
+            _ if is_unlimited(node, identity) => usize::MAX,
+            Caller::User(_) => of_visitor.unwrap_or(limits.user_watches),
             _ => limits.server_watches,
         };
         let mut watches = node.clients.gate.watches.lock();
         if watches.get(identity).copied().unwrap_or(0) >= limit {
-            let detail = format!("a caller may have {limit} watches");
+            let detail = format!("{} may have {limit} watches", in_words(identity));
             return Err(Problem::new(429, "too_many_watches", detail));
         }
         *watches.entry(Arc::clone(identity)).or_default() += 1;

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Rank, Request};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
-use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure, Priority};
+use roost_sdk::runtime::{Access, Call, Caller, Claims, Classes, Failure, Priority};
 
 use super::intake::PORTION_BYTES;
 use super::repeats;
@@ -17,6 +17,7 @@ use crate::front::Front;
 use crate::front::client::admission::{Admitted, Knock, Refusal, RetryAfter, Who};
 use crate::front::client::call_log::CallName;
 pub use crate::front::client::call_log::Ended;
+use crate::front::client::token::Grant;
 use crate::front::client::{Clients, Place};
 use crate::hub::client_threads::this_thread;
 use crate::hub::counters::Kind;
@@ -98,16 +99,16 @@ pub fn authorize(
     node: &Front,
     object: &ObjectKey,
     call: &Call,
-    caller: &Caller,
+    asker: (&Caller, &Claims),
 ) -> Result<(), Problem> {
-    if !matches!(caller, Caller::User(_)) {
+    if !matches!(asker.0, Caller::User(_)) {
         return Ok(());
     }
     let (app, class) = (node.exec.app_of(object), object.class());
     let is_newer = || {
         node.exec.lacks_deploy(object.tenant()) || app.gaps().may_be_for_newer_build(class, call)
     };
-    app.authorize(class, object.id(), call, caller).map_err(|failure| match failure {
+    app.authorize(class, object.id(), call, asker).map_err(|failure| match failure {
         Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
         Failure::Forbidden(_)
             if node.exec.lacks_deploy(object.tenant())
@@ -124,12 +125,12 @@ pub fn admit(
     node: &Front,
     object: &ObjectKey,
     call: &Call,
-    caller: &Caller,
+    asker: (&Caller, &Claims),
     is_keyed: bool,
 ) -> Result<bool, Problem> {
     let read_only = is_read_only(node, object, &call.method);
-    match read_only.and_then(|it| authorize(node, object, call, caller).map(|()| it)) {
-        Err(problem) if is_keyed && repeats::may_recall_past(&problem, caller) => Ok(true),
+    match read_only.and_then(|it| authorize(node, object, call, asker).map(|()| it)) {
+        Err(problem) if is_keyed && repeats::may_recall_past(&problem, asker.0) => Ok(true),
         checked => checked,
     }
 }
@@ -195,12 +196,11 @@ pub fn mint_id(node: &Front) -> String {
 pub fn ask(
     node: &Front,
     from: &Place,
-    caller: &Caller,
+    grant: &Grant,
     (object, method): (&ObjectKey, &str),
     bytes: usize,
 ) -> Result<Rank, Problem> {
-    let (who, priority) =
-        (Who::of(object.tenant(), caller), priority_of(node, object, method, caller));
+    let (who, priority) = (grant.identity.who(), priority_of(node, object, method, grant.asker()));
     // A large call is late through its own upload.
     let in_intake = if bytes > PORTION_BYTES { Duration::ZERO } else { from.standing_wait() };
     let call = Some((object, method));
@@ -219,10 +219,15 @@ pub fn ask_for_route(
 }
 
 /// A caller with no right to a method has none to its high priority.
-pub fn priority_of(node: &Front, object: &ObjectKey, method: &str, caller: &Caller) -> Priority {
+pub fn priority_of(
+    node: &Front,
+    object: &ObjectKey,
+    method: &str,
+    asker: (&Caller, &Claims),
+) -> Priority {
     let (app, class) = (node.exec.app_of(object), object.class());
     let declared = app.class(class).and_then(|class| class.method(method)).map(|it| it.priority);
-    let has_right = || app.authorize_unread(class, object.id(), method, caller).is_ok();
+    let has_right = || app.authorize_unread(class, object.id(), method, asker).is_ok();
     declared.filter(|&it| it != Priority::High || has_right()).unwrap_or_default()
 }
 
@@ -255,12 +260,18 @@ pub fn send(
     })
 }
 
+/// Until then an owner has a call that needs them tried again.
+pub fn may_send_claims(node: &Front) -> bool {
+    node.folder().glance().map.wire_8_in_force()
+}
+
 /// The future keeps little of an untraced request, since a node holds one for each call in flight.
 pub(super) fn send_as_it_is(
     node: &Front,
     from: Option<&Place>,
-    request: Request,
+    mut request: Request,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    request.claims.take_if(|_| !request.operation.writes() || !may_send_claims(node));
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),

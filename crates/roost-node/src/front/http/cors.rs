@@ -7,14 +7,23 @@ use std::net::IpAddr;
 
 use http::uri::Authority;
 use http::{Method, StatusCode};
+use roost_config::DEFAULT_TENANT;
 use smallvec::SmallVec;
 
+use super::call;
 use super::head::Head;
 use crate::front::Front;
 use crate::reply::{Name, Problem, Response, response};
 
-/// The request's origin, if it has one and that is allowed.
-pub fn check(node: &Front, request: &Head) -> Result<Option<Box<[u8]>>, Problem> {
+/// One of another origin, which may read the answer.
+pub struct Page {
+    origin: Box<[u8]>,
+    /// It is listed by its name, and not just by `*`. So it may send routes its cookies.
+    is_named: bool,
+}
+
+/// Fails if the request is from a page that may not send it.
+pub fn check(node: &Front, request: &Head) -> Result<Option<Page>, Problem> {
     let Some(value) = request.headers.get(Name::Origin) else { return Ok(None) };
     let origin = request.ascii(Name::Origin).unwrap_or_default();
     let host =
@@ -28,10 +37,30 @@ pub fn check(node: &Front, request: &Head) -> Result<Option<Box<[u8]>>, Problem>
     let listed = config.settings.cors_origins(&node.folder().settings);
     // A page that one node served may turn to another.
     let is_a_node = || config.addresses.iter().any(|node| node.url.eq_ignore_ascii_case(origin));
-    if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
-        return Ok(Some(value.into()));
+    let is_named = listed.iter().any(|listed| listed == origin);
+    if is_named || is_ours || listed.iter().any(|listed| listed == "*") || is_a_node() {
+        return Ok(Some(Page { origin: value.into(), is_named }));
     }
-    Err(Problem::new(403, "origin_refused", "the page's origin is not in cors_origins"))
+    // A form's origin is `null` under `Referrer-Policy: no-referrer`. No page can forge this header.
+    if host.is_some() && request.ascii(Name::FetchSite) == Some("same-origin") {
+        return Ok(None);
+    }
+    require_route_for_any_origin(node, request).map(|()| None)
+}
+
+/// Such a page has no token, so its request is for the default tenant.
+fn require_route_for_any_origin(node: &Front, request: &Head) -> Result<(), Problem> {
+    let (method, path) = (&request.method, request.path());
+    let is_roosts = path.starts_with("/v1/") || path.starts_with("/console");
+    let has_token = super::access::token_in(request).is_some();
+    let app = node.exec.app_of_route(DEFAULT_TENANT, method, path);
+    if !is_roosts && !has_token && app.route_takes_any_origin(method, path) {
+        Ok(())
+    } else if !is_roosts && node.exec.lacks_deploy(DEFAULT_TENANT) {
+        Err(call::old_build("no route takes that origin"))
+    } else {
+        Err(Problem::new(403, "origin_refused", "the page's origin is not in cors_origins"))
+    }
 }
 
 fn cannot_be_rebound(authority: &str) -> bool {
@@ -57,13 +86,24 @@ pub fn preflight(request: &Head) -> Option<Response> {
 }
 
 /// Lets the page read the response with all its headers, unless an edge handler has chosen which.
-pub fn allow(origin: &[u8], Response { headers, .. }: &mut Response) {
+/// One that a cache keeps must not be given to another origin, even if this request had none.
+pub fn mark(response: &mut Response, page: Option<Page>, may_be_cached: bool, is_api: bool) {
+    let headers = &mut response.headers;
+    let Some(Page { origin, is_named }) = page else {
+        if may_be_cached {
+            headers.add(Name::Vary, "origin");
+        }
+        return;
+    };
     if !headers.has(Name::ExposeHeaders) {
         let mut names = SmallVec::<[_; 8]>::from_iter(headers.iter().map(|it| it.name));
         names.dedup();
         let list = names.join(&b", "[..]);
         drop(names);
         headers.add(Name::ExposeHeaders, list);
+    }
+    if is_named && !is_api && !headers.has(Name::AllowCredentials) {
+        headers.add(Name::AllowCredentials, "true");
     }
     headers.set(Name::AllowOrigin, origin);
     headers.add(Name::Vary, "origin");

@@ -17,7 +17,7 @@ use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
-use roost_sdk::{Caller, Priority, Secrets};
+use roost_sdk::{Caller, Claims, Priority, Secrets};
 use tracing::{Instrument, Span};
 
 use super::on_behalf::OnBehalf;
@@ -25,7 +25,7 @@ use super::route_run::RouteRun;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call, health, stamps};
+use super::{access, call, health, stamps, visitors};
 use crate::clock;
 use crate::control::secrets;
 use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
@@ -42,7 +42,12 @@ const FEW_RUNS: usize = 64;
 
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
-    let grant = exchange.identify()?;
+    // A webhook may bring a secret of its own, so a route that admits visitors takes it for one.
+    let (grant, foreign_token) = match exchange.identify() {
+        Err(refusal) if access::has_foreign_token(&node, &exchange.head) => (None, Some(refusal)),
+        identified => (identified?, None),
+    };
+    let claims = grant.as_ref().map(|it| it.claims.clone()).unwrap_or_default();
     let identity = grant.as_ref().map(|grant| Arc::clone(&grant.identity));
     identity.iter().try_for_each(|identity| access::charge(&node, identity))?;
     if !node.exec.build.is_admitted() {
@@ -65,7 +70,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     require_quota(app.release())?;
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
-    let is_admitted = app.route_admits(method, path, asker.as_ref());
+    let is_admitted = app.route_admits(method, path, asker.as_ref(), &claims);
+    foreign_token.filter(|_| !is_admitted).map_or(Ok(()), Err)?;
     let who = match &asker {
         Some(caller) => Who::of(tenant, caller),
         None => Who::Visitor(exchange.visitor().origin.address),
@@ -96,7 +102,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
-    note_arrival(&node, &exchange.place, &mut request);
+    note_arrival(&node, &exchange.place, claims, &mut request);
     let digest_of_asker = match &asker {
         Some(caller) => digest_of_caller(caller),
         None => Some(digest_of_visitor(exchange.visitor().origin.address)),
@@ -155,7 +161,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 }
 
 /// Tells the handler the same of its client's URL, whichever protocol has brought the request.
-fn note_arrival(node: &Front, place: &Place, request: &mut http::Request<Bytes>) {
+fn note_arrival(node: &Front, place: &Place, claims: Claims, request: &mut http::Request<Bytes>) {
     let (config, peer) = (node.folder().glance(), place.address());
     let proxies = config.settings.trusted_proxies(&node.folder().settings);
     let own_scheme = || node.folder().tls().https.is_some().then_some("https");
@@ -163,6 +169,7 @@ fn note_arrival(node: &Front, place: &Place, request: &mut http::Request<Bytes>)
         site: node.map().site_of(node.me()).name.clone(),
         client_address: proxies.client_behind(peer, request.headers()),
         scheme: proxies.scheme_behind(peer, request.headers()).or_else(own_scheme),
+        claims,
     };
     request.extensions_mut().insert(arrival);
     if let Some(Ok(host)) = request.uri().authority().map(|it| it.as_str().parse()) {
@@ -209,9 +216,11 @@ impl TenantObjects {
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         let ObjectCall { to, call, caller, idempotency_key, snapshot, .. } = asked;
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
-        let read_only =
-            call::admit(&self.node, &object, &call, &caller, idempotency_key.is_some())?;
-        let rank = self.rank_of(call::priority_of(&self.node, &object, &call.method, &caller));
+        let of_user = self.grant.as_ref().filter(|_| matches!(caller, Caller::User(_)));
+        let claims = of_user.and_then(Grant::users_claims);
+        let asker = (&caller, claims.as_ref().unwrap_or(Claims::none()));
+        let read_only = call::admit(&self.node, &object, &call, asker, idempotency_key.is_some())?;
+        let rank = self.rank_of(call::priority_of(&self.node, &object, &call.method, asker));
         if !read_only && !self.has_written.load(Relaxed) {
             self.account.admit_write()?;
             self.has_written.store(true, Relaxed);
@@ -222,6 +231,7 @@ impl TenantObjects {
         let trace = self.trace.map(Box::new);
         let sent = Some(SendTime::After(self.place.awake_at()));
         let mut request = Request {
+            claims,
             key,
             trace,
             sent,
@@ -281,6 +291,12 @@ impl Objects for TenantObjects {
         object.is_ok_and(|it| {
             matches!(call::is_read_only(&self.node, &it, &asked.call.method), Ok(false))
         })
+    }
+
+    /// It may say yes if it cannot tell yet. The call is then refused as it is sent.
+    fn admits_anyone(&self, ObjectCall { to, call, .. }: &ObjectCall) -> bool {
+        let names = (&*to.class, &*to.id, &*call.method);
+        !visitors::require_public(&self.node, &self.tenant, names).is_err_and(|it| !it.retryable)
     }
 
     /// An app that is written for release 0.4.0 goes on working until the upgrade is finished.

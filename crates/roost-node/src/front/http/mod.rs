@@ -40,6 +40,7 @@ mod socket_meter;
 mod socket_watches;
 mod stamps;
 mod upload;
+mod visitors;
 mod watching;
 
 pub(crate) use door::serve;

@@ -18,7 +18,7 @@ use super::call::{self, Ended};
 use super::head::Head;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, events, placing, repeats, stamps, watching};
+use super::{access, events, placing, repeats, stamps, visitors, watching};
 use crate::front::Front;
 use crate::front::client::call_log;
 use crate::front::client::token::Grant;
@@ -31,7 +31,8 @@ pub const INSPECTIONS: &str = "/v1/admin/objects/";
 
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
-    let grant = exchange.admit()?;
+    let grant = exchange.identify()?.map_or_else(|| admit_visitor(exchange), Ok)?;
+    access::charge(&exchange.node, &grant.identity)?;
     access::require_open(&exchange.node, &grant.identity.tenant)
         .or_else(|shut| clears_way_for_import(exchange, &grant).then_some(()).ok_or(shut))?;
     let (object, method) = target(exchange, &grant, CALLS)?;
@@ -42,15 +43,13 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
             true => Operation::DeleteForImport,
             false => Operation::Delete,
         };
-        let rank =
-            call::ask(&exchange.node, &exchange.place, &grant.identity.caller, (&object, ""), 0)?;
+        let rank = call::ask(&exchange.node, &exchange.place, &grant, (&object, ""), 0)?;
         return send(exchange, &grant, object, delete, rank)?.await;
     };
     let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
         && events::are_wanted(&exchange.head.headers);
-    if matches!(exchange.head.method, Method::GET | Method::HEAD | Method::QUERY)
-        && exchange.head.headers.has(Name::Key)
-    {
+    let is_safe = matches!(exchange.head.method, Method::GET | Method::HEAD | Method::QUERY);
+    if (is_safe || grant.identity.caller.is_visitor()) && exchange.head.headers.has(Name::Key) {
         // No send of it can have written.
         exchange.head.headers.remove(Name::Key);
         exchange.head.headers.remove(Name::Sequence);
@@ -60,7 +59,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         true => Rank::New,
         false => {
             let bytes = exchange.announced_bytes();
-            call::ask(&exchange.node, &exchange.place, caller, (&object, &method), bytes)?
+            call::ask(&exchange.node, &exchange.place, &grant, (&object, &method), bytes)?
         }
     };
     let known = match call::is_read_only(&exchange.node, &object, &method) {
@@ -73,7 +72,12 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         ref verb if verb == Method::POST || verb == Method::QUERY && read_only => {
             if known.is_some() {
                 let (class, id) = (object.class(), object.id());
-                exchange.node.exec.app_of(&object).authorize_unread(class, id, &method, caller)?;
+                exchange.node.exec.app_of(&object).authorize_unread(
+                    class,
+                    id,
+                    &method,
+                    grant.asker(),
+                )?;
             }
             exchange.may_overdraw = !read_only;
             arguments(exchange.body(MAX_BODY_BYTES).await?)?
@@ -92,7 +96,8 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let call = Call { method, args };
     // A read stays one, even if a deploy has made its method write while the body came.
-    let read_only = call::admit(&exchange.node, &object, &call, caller, is_keyed)? || read_only;
+    let read_only =
+        call::admit(&exchange.node, &object, &call, grant.asker(), is_keyed)? || read_only;
 
     let head = &exchange.head;
     let min_version = min_version(head)?;
@@ -102,6 +107,16 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let snapshot = call::wants_snapshot(head.text(Name::Read)?)?.then_some(min_version);
     send(exchange, &grant, object, call::operation(call, read_only, snapshot), rank)?.await
+}
+
+#[cold]
+fn admit_visitor(exchange: &Exchange) -> Result<Grant, Problem> {
+    let grant = visitors::grant(exchange)?;
+    let Ok((class, id, Some(method))) = names_in(exchange, CALLS) else {
+        return Err(Problem::no_token());
+    };
+    visitors::require_public(&exchange.node, &grant.identity.tenant, (&class, &id, &method))?;
+    Ok(grant)
 }
 
 /// An import overwrites nothing, so an operator must be able to delete what keeps it from ending.
@@ -152,12 +167,21 @@ pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
     send(exchange, &grant, object, Operation::Inspect, Rank::High)?.await
 }
 
-/// Reads `CLASS/ID` or `CLASS/ID/METHOD` after `prefix`.
 fn target(
     exchange: &Exchange,
     grant: &Grant,
     prefix: &str,
 ) -> Result<(ObjectKey, Option<String>), Problem> {
+    let (class, id, method) = names_in(exchange, prefix)?;
+    let object = call::object_key(&exchange.node, &grant.identity.tenant, &class, &id)?;
+    Ok((object, method.map(Cow::into_owned)))
+}
+
+type Names<'a> = (Cow<'a, str>, Cow<'a, str>, Option<Cow<'a, str>>);
+
+/// Reads `CLASS/ID` or `CLASS/ID/METHOD` after `prefix`.
+#[inline]
+fn names_in<'a>(exchange: &'a Exchange, prefix: &str) -> Result<Names<'a>, Problem> {
     fn decode(part: &str) -> Result<Cow<'_, str>, Problem> {
         if !part.bytes().any(|byte| byte == b'%') {
             return Ok(part.into());
@@ -169,9 +193,7 @@ fn target(
     let [Some(class), Some(id), method, None] = std::array::from_fn(|_| parts.next()) else {
         return Err(Problem::not_found());
     };
-    let tenant = &grant.identity.tenant;
-    let object = call::object_key(&exchange.node, tenant, &decode(class)?, &decode(id)?)?;
-    Ok((object, method.map(decode).transpose()?.map(Cow::into_owned)))
+    Ok((decode(class)?, decode(id)?, method.map(decode).transpose()?))
 }
 
 pub const NO_ARGUMENTS: Bytes = Bytes::from_static(b"{}");
@@ -227,8 +249,9 @@ fn request_of(
         true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
         false => stamps::of_read(stamp.unwrap_or_default(), key.is_some()),
     };
+    let claims = (wrote || key.is_some()).then(|| grant.users_claims()).flatten();
     let plain = Request::new(object, operation, caller);
-    Ok(Request { key, birth_site, trace, sent, client_stamp, ..plain })
+    Ok(Request { claims, key, birth_site, trace, sent, client_stamp, ..plain })
 }
 
 fn send<'a>(

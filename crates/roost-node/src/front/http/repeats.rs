@@ -2,7 +2,7 @@
 //! have changed its method since an earlier send of it applied.
 
 use roost_core::request::{Operation, Request};
-use roost_sdk::runtime::{Call, Caller};
+use roost_sdk::runtime::{Call, Caller, Claims};
 
 use super::call::{self, Ended};
 use crate::front::Front;
@@ -25,9 +25,10 @@ pub async fn send(node: Front, from: Option<Place>, mut request: Request, call: 
         Ok(sent) => sent.await,
         Err(problem) => refused(problem),
     };
-    let Request { object, caller, .. } = &request;
+    let Request { object, caller, claims, .. } = &request;
+    let asker = (caller, claims.as_ref().unwrap_or(Claims::none()));
     let checked = call::is_read_only(&node, object, &call.method)
-        .and_then(|_| call::authorize(&node, object, &call, caller));
+        .and_then(|_| call::authorize(&node, object, &call, asker));
     let caller = request.unscoped_caller().unwrap_or_else(|| caller.clone());
     let mut today = match checked {
         Ok(()) => send(Request { key: None, caller, ..request.clone() }).await,

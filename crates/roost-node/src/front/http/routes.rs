@@ -14,9 +14,9 @@ use super::head::{self, Head};
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
     access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
-    stamps,
+    stamps, visitors,
 };
-use crate::front::client::token::{Grant, Identity};
+use crate::front::client::token::{Grant, Identity, UNKNOWN_KEY};
 use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
 use crate::front::{Front, metrics};
 use crate::hub::budget::attach;
@@ -113,8 +113,7 @@ impl Exchange {
     }
 
     fn require_token(&mut self) -> Result<Grant, Problem> {
-        let grant = self.identify()?;
-        grant.ok_or_else(|| Problem::new(401, "unauthenticated", "this request needs a token"))
+        self.identify()?.ok_or_else(Problem::no_token)
     }
 
     /// Checks the token, and counts the request against its limits.
@@ -171,16 +170,26 @@ pub fn respond(
         visitor: None,
     };
     async move {
-        let (origin, mut response) = match cors::check(&exchange.node, &exchange.head) {
-            Ok(origin) => {
-                let routed = match restored {
-                    Ok(()) => route(&mut exchange).await,
-                    Err(problem) => Err(*problem),
-                };
-                (origin, routed.unwrap_or_else(|problem| exchange.refuse(problem)))
-            }
-            Err(refusal) => (None, exchange.refuse(refusal)),
+        let mut obstacle = restored.err();
+        if !exchange.node.net.is_informed() {
+            let informed = Box::pin(access::until_informed(&exchange.node, &exchange.head)).await;
+            obstacle = informed.err().map(Box::new).or(obstacle);
+        }
+        let page = cors::check(&exchange.node, &exchange.head).unwrap_or_else(|refusal| {
+            // A node that may lack the cluster's latest origins gives no final answer.
+            obstacle = obstacle.take().filter(|it| it.retryable).or(Some(refusal.into()));
+            None
+        });
+        let routed = match obstacle {
+            Some(problem) => Err(*problem),
+            None => match route(&mut exchange).await {
+                Err(problem) if problem.code == UNKNOWN_KEY && exchange.grant.is_none() => {
+                    Box::pin(route_with_fresh_keys(&mut exchange)).await
+                }
+                routed => routed,
+            },
         };
+        let mut response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
         if let Err(problem) = exchange.hold(&mut response) {
             response = exchange.refuse(problem);
         }
@@ -192,10 +201,8 @@ pub fn respond(
         if let Some(echo) = echo.filter(|_| exchange.node.folder().glance().map.wire_8_in_force()) {
             echo.add_to(&mut response);
         }
-        reply::forbid_caching_by_default(&mut response);
-        if let Some(origin) = origin {
-            cors::allow(&origin, &mut response);
-        }
+        let may_be_cached = reply::forbid_caching_by_default(&mut response);
+        cors::mark(&mut response, page, may_be_cached, is_api);
         match response.status {
             // These have no content, and an HTTP/2 client takes any for an error.
             StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED => {
@@ -209,9 +216,6 @@ pub fn respond(
 }
 
 async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
-    if !exchange.node.net.is_informed() {
-        Box::pin(access::until_informed(&exchange.node, &exchange.head)).await?;
-    }
     if exchange.head.is_too_large {
         Err(head::too_large())
     } else if let Some(answer) = cors::preflight(&exchange.head) {
@@ -225,6 +229,14 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
         // Boxed, so that the calls above do not carry the size of every rarer request.
         Box::pin(route_others(exchange)).await
     }
+}
+
+/// A token is checked first, so the request is as it came.
+async fn route_with_fresh_keys(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let busy = exchange.place.busy();
+    access::look_for_key(&exchange.node, &exchange.head).await;
+    drop(busy);
+    route(exchange).await
 }
 
 async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -241,7 +253,8 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
             stamps::check(node, &exchange.head)
         }
         "/v1/ids" => {
-            exchange.admit().and_then(|_| exchange.require(Method::POST))?;
+            visitors::admit_with_others(exchange)?;
+            exchange.require(Method::POST)?;
             Ok(json(&object!({ "id": call::mint_id(node) })))
         }
         "/v1/openapi.json" => {
@@ -250,7 +263,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
             let (tenant, config) = (&grant.identity.tenant, node.folder().config());
             let deployed = node.exec.releases.live(tenant);
             let is_open = |class: &str| config.is_compiled_in(tenant, class);
-            let has_routes = config.may_use_compiled_in(tenant);
+            let has_routes = node.exec.serves_compiled_routes(tenant);
             Ok(json(&node.exec.app().openapi_with(
                 &is_open,
                 has_routes,

@@ -42,7 +42,7 @@ use super::socket_meter::Meter;
 use super::socket_watches::SocketWatches;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, VISITOR_SILENT_FOR, Watching};
-use super::{access, events, objects, stamps};
+use super::{access, events, objects, stamps, visitors};
 use crate::clock;
 use crate::front::Front;
 use crate::front::client::token::Grant;
@@ -54,7 +54,7 @@ use crate::reply::{Problem, Response, parse, write_success};
 const FRAMES_PER_WRITE: usize = 128;
 
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
-    let grant = exchange.admit()?;
+    let grant = visitors::admit_with_others(exchange)?;
     exchange.require(Method::GET)?;
     let accepted = create_response_with_body(&exchange.head.to_request(()), Bytes::new);
     let accepted = accepted.map_err(|why| Problem::new(400, "not_a_websocket", why))?;
@@ -339,12 +339,18 @@ impl Session {
         let (node, identity) = (&self.node, &self.grant.identity);
         self.check_token()?;
         access::charge(node, identity)?;
+        if identity.caller.is_visitor() {
+            let names = (&*command.class, &*command.object, &*command.method);
+            visitors::require_public(node, &identity.tenant, names)?;
+            // No send of it can have written.
+            (command.key, command.sequence) = (None, None);
+        }
         access::require_open(node, &identity.tenant)?;
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
         let (asked, bytes) =
             ((&object, &*command.method), command.args.map_or(0, |it| it.get().len()));
         let rank = match command.op {
-            Op::Call => call::ask(node, &self.place, &identity.caller, asked, bytes)?,
+            Op::Call => call::ask(node, &self.place, &self.grant, asked, bytes)?,
             _ => Rank::New,
         };
         let args = match command.args {
@@ -353,7 +359,7 @@ impl Session {
         };
         let call = Call { method: std::mem::take(&mut command.method), args };
         let is_keyed = command.key.is_some() && matches!(command.op, Op::Call);
-        let read_only = call::admit(node, &object, &call, &identity.caller, is_keyed)?;
+        let read_only = call::admit(node, &object, &call, self.grant.asker(), is_keyed)?;
         Ok((object, call, read_only, rank))
     }
 
@@ -378,6 +384,7 @@ impl Session {
             object,
             operation: call::operation(call, read_only, snapshot),
             caller: self.grant.identity.caller.clone(),
+            claims: (!read_only || is_keyed).then(|| self.grant.users_claims()).flatten(),
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
             trace: command.trace,

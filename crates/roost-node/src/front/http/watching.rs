@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
-use roost_sdk::runtime::{Call, Caller, Classes, DeployNumber, MethodKind};
+use roost_sdk::runtime::{Call, Caller, Claims, Classes, DeployNumber, MethodKind};
 use roost_sdk::{Failure, glue};
 use serde::Deserialize;
 
 use super::access::{WatchPermit, require_open};
-use super::call::old_build;
+use super::call::{may_send_claims, old_build};
 use super::on_behalf::OnBehalf;
-use crate::exec::blocks::digest_of_caller;
 use crate::front::Front;
 use crate::front::client::Place;
 use crate::front::client::token::Grant;
@@ -37,6 +36,7 @@ pub struct Watching {
     /// The revision of the node's classes under which the caller was last found to have the right.
     authorized_at: u64,
     permit: WatchPermit,
+    claims: Claims,
     pub is_visit: bool,
 }
 
@@ -53,7 +53,7 @@ impl Watching {
     ) -> Result<Self, Problem> {
         let permit = WatchPermit::take(node, &grant.identity)?;
         // Retryable, so that a watch which reconnects during a block outlasts it.
-        let asked = OnBehalf::begin(node, &object, &call, digest_of_caller(&grant.identity.caller))
+        let asked = OnBehalf::begin(node, &object, &call, grant.identity.digest())
             .map_err(|_| Problem::from(roost_core::request::Problem::Blocked))
             .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         // The caller has been authorised, and a read-only method never sees who it was.
@@ -69,7 +69,8 @@ impl Watching {
             }
             MethodKind::Join { .. } => {
                 watch.caller = grant.identity.caller.clone();
-                Watcher::attending(watches, node, connection, watch)
+                let claims = grant.users_claims().filter(|_| may_send_claims(node));
+                Watcher::attending(watches, node, connection, watch, claims)
             }
             _ => Watcher::new(watches, connection, watch),
         };
@@ -87,7 +88,7 @@ impl Watching {
         let has_versions = !matches!(kind, MethodKind::Topic | MethodKind::Join { .. });
         watcher.start_after(seen.filter(|_| has_versions));
         let is_visit = matches!(kind, MethodKind::Join { .. });
-        Ok(Self { watcher, authorized_at: 0, permit, is_visit })
+        Ok(Self { watcher, authorized_at: 0, permit, claims: grant.claims.clone(), is_visit })
     }
 
     /// Follows the taking of news, so that a release which gave the news has also given the right.
@@ -102,7 +103,7 @@ impl Watching {
                 object.class(),
                 object.id(),
                 call,
-                &identity.caller,
+                (&identity.caller, &self.claims),
             ) {
                 // Its owner may answer by a release that this node has yet to load.
                 Err(Failure::NoSuchMethod) if node.exec.lacks_deploy(object.tenant()) => {

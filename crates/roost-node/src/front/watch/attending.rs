@@ -15,8 +15,8 @@ use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_core::time::Instant;
 use roost_core::wire::broadcast::renewer;
 use roost_process::random::random;
-use roost_sdk::Outcome;
 use roost_sdk::presence::{Lease, Step};
+use roost_sdk::{Claims, Outcome};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -120,10 +120,17 @@ async fn ask(node: &impl Gateway, request: Request) -> Option<Outcome<u64>> {
     result.map(|json| serde_json::from_slice(&json).ok()).transpose()
 }
 
-pub async fn attend(node: impl Gateway, feed: Arc<Feed>) {
+pub async fn attend(node: impl Gateway, feed: Arc<Feed>, claims: Option<Claims>) {
     let lease = feed.watches.leases.share(&node, &feed.watch.object);
-    let mut visit =
-        Visit { node: &node, feed: &feed, lease, number: random() as u64, calls: 0, under: None };
+    let mut visit = Visit {
+        node: &node,
+        feed: &feed,
+        claims,
+        lease,
+        number: random() as u64,
+        calls: 0,
+        under: None,
+    };
     tokio::select! {
         () = feed.ended.notified() => {}
         never = visit.stay() => match never {},
@@ -139,6 +146,7 @@ pub async fn attend(node: impl Gateway, feed: Arc<Feed>) {
 struct Visit<'a, Node> {
     node: &'a Node,
     feed: &'a Arc<Feed>,
+    claims: Option<Claims>,
     lease: Arc<SharedLease>,
     number: u64,
     calls: u64,
@@ -192,6 +200,7 @@ impl<Node: Gateway> Visit<'_, Node> {
             Request::new(object.clone(), Operation::Write(step.call()), caller.clone());
         request.key =
             Some(IdempotencyKey { text: format!("~{:x}", self.number), sequence: self.calls });
+        request.claims = self.claims.clone();
         request.scope_key_to(Some(caller));
         loop {
             if let Some(outcome) = ask(self.node, request.clone()).await {

@@ -59,7 +59,8 @@ pub enum Source {
     Core,
     /// With the deploy that gave its listeners their right. They hear nothing that earlier code said.
     Topic(DeployNumber),
-    Visit,
+    /// With a digest of the claims that it joins with, since its method may go by those.
+    Visit(u64),
 }
 
 pub struct Watches {
@@ -181,7 +182,7 @@ impl Watches {
         self.memory.release(feed.status.lock().latest.take());
         match feed.source {
             Source::Core => self.mailbox.push(WatchInput::Unwatch(feed.id)),
-            Source::Topic(_) | Source::Visit => feed.ended.notify_one(),
+            Source::Topic(_) | Source::Visit(_) => feed.ended.notify_one(),
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::runtime::{
     Address, Call, Changes, Classes, Ending, Invocation, LONGEST_CHAIN, Message, StartedWork, Timer,
 };
 use crate::shape::{Gaps, Misfit, ShapeRecord};
-use crate::{App, Caller, Failure, Outcome, Timestamp};
+use crate::{App, Caller, Claims, Failure, Outcome, Timestamp};
 use roost_api::closing::{Delay, IS_CLOSING};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -214,13 +214,23 @@ impl Host {
         format!("{}@test", self.minted_ids)
     }
 
-    pub fn call(&mut self, object: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
+    pub fn call(
+        &mut self,
+        object: &Address,
+        call: &Call,
+        caller: (&Caller, &Claims),
+    ) -> Outcome<Bytes> {
         let waits = "the callback that is to answer waits for an effect, or for failed work";
         let answer = self.start(object, call, caller).get().cloned();
         answer.unwrap_or_else(|| Err(Failure::refused("unavailable", waits)))
     }
 
-    pub fn start(&mut self, object: &Address, call: &Call, caller: &Caller) -> AnswerSlot {
+    pub fn start(
+        &mut self,
+        object: &Address,
+        call: &Call,
+        caller: (&Caller, &Claims),
+    ) -> AnswerSlot {
         if !is_valid_id(&object.id) {
             return Arc::new(Err(Failure::BadArguments(InvalidId.to_string())).into());
         }
@@ -346,7 +356,13 @@ impl Host {
         let visit = self.visits.open[&number].clone();
         let entered = match self.is_closing(&visit.object) {
             true => Err(closing_failure()),
-            false => self.turn(&visit.object, &visit.entry, &visit.caller, Occasion::Other, false),
+            false => self.turn(
+                &visit.object,
+                &visit.entry,
+                (&visit.caller, &visit.claims),
+                Occasion::Other,
+                false,
+            ),
         };
         let enters_at = match entered {
             Ok(Turned::Postponed) => Some(self.now + BETWEEN_TRIES),
@@ -461,7 +477,7 @@ impl Host {
             Work::Effect(..) => unreachable!("an effect has no turn"),
         };
         let is_delayed = is_retry || matches!(work, Work::Callback(..));
-        self.turn(object, call, &caller, occasion, is_delayed)
+        self.turn(object, call, (&caller, Claims::none()), occasion, is_delayed)
     }
 
     /// Tells whoever waits for the work how it ended.
@@ -515,7 +531,7 @@ impl Host {
         &mut self,
         address: &Address,
         call: &Call,
-        caller: &Caller,
+        (caller, claims): (&Caller, &Claims),
         occasion: Occasion<'_>,
         is_delayed: bool,
     ) -> Outcome<Turned> {
@@ -527,6 +543,7 @@ impl Host {
                 id: &address.id,
                 call,
                 caller,
+                claims: Some(claims),
                 time: self.now,
                 version: self.versions.get(address).copied().unwrap_or_default(),
                 schema: object.map(|object| object.schema),

@@ -42,6 +42,7 @@ impl Connection {
     ) -> Result<Self> {
         let mut http1 = Builder::new();
         http1.max_headers(MAX_HEADERS).allow_obsolete_multiline_headers_in_responses(true);
+        http1.allow_spaces_after_header_name_in_responses(true);
         let (sender, carrier) = http1.handshake(TokioIo::new(socket)).await?;
         Ok(Self { address, sender, carrier: Carrier(Some(carrier.map(drop).boxed())) })
     }
@@ -124,7 +125,8 @@ pub(super) mod tests {
 
     #[tokio::test]
     async fn an_answer_may_have_many_or_folded_headers_and_one_that_is_cut_says_so() {
-        let fields = "x-many: 1\r\n".repeat(120) + "x-folded: a\r\n b\r\ncontent-length: 2\r\n";
+        let fields = "x-many: 1\r\n".repeat(120)
+            + "x-spaced : 1\r\nx-folded: a\r\n b\r\ncontent-length: 2\r\n";
         let with_body = |body| format!("HTTP/1.1 200 OK\r\n{fields}\r\n{body}");
         assert_eq!(second_answer(&with_body("ok")).await.unwrap().headers()["x-folded"], "a b");
         let Err(Unanswered::Failed(why)) = second_answer(&with_body("o")).await else { panic!() };

@@ -1,4 +1,5 @@
-//! Makes the requests of a deployed app's `fetch`, to public addresses unless the operator allows more.
+//! Makes the requests of a deployed app's `fetch`, and those for a tenant's key sets. They go to public
+//! addresses, unless the operator allows more.
 //!
 //! Each request looks its host up and is checked afresh. It then goes to one of the addresses that were
 //! checked, whether on a new connection or a kept one, so a name cannot change in between. A redirect is
@@ -12,14 +13,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use http::header::{ACCEPT, CONTENT_LENGTH, HOST, TRANSFER_ENCODING, USER_AGENT};
 use http::{HeaderValue, Request, Response};
 use http_body_util::Full;
 use roost_config::{ClusterConfig, Mode, NodeFolder, Settings};
 use roost_process::descriptors::Descriptors;
-use roost_sandbox::Fetch;
-use roost_sdk::EffectError;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::sync::watch;
@@ -27,7 +25,6 @@ use tokio_rustls::TlsConnector;
 
 use self::connection::{Connection, Unanswered};
 use self::kept::{Kept, Origin};
-use super::running::RUNNING_FOR;
 
 /// Networks that are private, local, shared, reserved or for groups, each with its prefix's length.
 const NOT_PUBLIC: [([u8; 4], u32); 13] = [
@@ -80,7 +77,13 @@ impl GuardedFetch {
         }
     }
 
-    async fn send(self, tenant: String, request: Request<Bytes>) -> Result<Response<Bytes>> {
+    /// Whether the operator has vouched for the network between the nodes and this host.
+    pub fn is_private(&self, tenant: &str, host: &str) -> bool {
+        let guard = self.guard_of(tenant);
+        guard.allows_loopback || guard.lists(host)
+    }
+
+    pub async fn send(self, tenant: String, request: Request<Bytes>) -> Result<Response<Bytes>> {
         let (mut head, body) = request.into_parts();
         let url = std::mem::take(&mut head.uri);
         let is_secure = match url.scheme_str() {
@@ -132,13 +135,16 @@ impl GuardedFetch {
     }
 }
 
-impl Fetch for GuardedFetch {
+#[cfg(feature = "typescript")]
+impl roost_sandbox::Fetch for GuardedFetch {
     /// Two tenants may run one loaded release, so this goes by whose handler is running.
     fn fetch(
         &self,
         request: Request<Bytes>,
-    ) -> BoxFuture<'static, Result<Response<Bytes>, EffectError>> {
-        let (fetcher, tenant) = (self.clone(), RUNNING_FOR.try_with(|it| it.name.clone()));
+    ) -> futures_util::future::BoxFuture<'static, Result<Response<Bytes>, roost_sdk::EffectError>>
+    {
+        let (fetcher, tenant) =
+            (self.clone(), super::running::RUNNING_FOR.try_with(|it| it.name.clone()));
         Box::pin(async {
             fetcher.send(tenant?, request).await.map_err(|why| format!("{why:#}").into())
         })
@@ -146,11 +152,14 @@ impl Fetch for GuardedFetch {
 }
 
 impl Guard {
+    fn lists(&self, host: &str) -> bool {
+        self.private_hosts.iter().any(|it| it.eq_ignore_ascii_case(host))
+    }
+
     fn check(&self, host: &str, addresses: &[SocketAddr]) -> Result<()> {
         let is_open = |it: IpAddr| is_public(it) || self.allows_loopback && it.is_loopback();
         ensure!(
-            addresses.iter().all(|it| is_open(it.ip().to_canonical()))
-                || self.private_hosts.iter().any(|it| it.eq_ignore_ascii_case(host)),
+            addresses.iter().all(|it| is_open(it.ip().to_canonical())) || self.lists(host),
             "`{host}` has an address that is not public, and is not among the tenant's `private_hosts`"
         );
         Ok(())

@@ -99,9 +99,12 @@ impl Watcher {
         node: &impl Gateway,
         connection: u64,
         join: Watch,
+        claims: Option<roost_sdk::Claims>,
     ) -> Self {
-        let fill = |feed| drop(tokio::spawn(attend(node.clone(), feed)));
-        Self::at(watches.join(Source::Visit, join, fill), connection)
+        let digest =
+            claims.as_ref().map_or(0, |it| xxhash_rust::xxh3::xxh3_64(it.json().as_bytes()));
+        let fill = |feed| drop(tokio::spawn(attend(node.clone(), feed, claims)));
+        Self::at(watches.join(Source::Visit(digest), join, fill), connection)
     }
 
     fn at((feed, number): (Arc<Feed>, u64), connection: u64) -> Self {

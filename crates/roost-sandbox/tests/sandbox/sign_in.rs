@@ -1,0 +1,76 @@
+//! A TypeScript app admits visitors, and sees and requires its users' claims.
+
+use std::time::Duration;
+
+use roost_client::{Client, Protocol};
+use serde_json::{Value, json};
+
+use crate::deployment::Cluster;
+use crate::tenants::{get, status};
+
+const APP: &str = r#"
+    import { app, read, route, write } from "roost-sdk";
+    class Door {
+      sign = read({ allow: "anyone" }, () => "open");
+      list = read({ allow: "users", claims: { roles: "gate" } }, () => "guests");
+      knock = write({ allow: "users" }, (_, turn) => turn.caller.kind);
+      enter = write({ allow: "users" }, (_, turn) => turn.claims);
+    }
+    const staff = route({ method: "GET", path: "/staff", allow: "users", claims: { roles: "gate" } },
+      (_, edge) => Response.json(edge.claims));
+    export default app({ classes: { door: Door }, routes: [staff] });
+"#;
+const GATE: [&str; 4] = ["user", "ann", "--claims", r#"{"roles": ["gate"]}"#];
+
+async fn call(client: &Client, method: &str) -> Result<Value, roost_client::Error> {
+    Ok(client.object("door", "a").call(method, &()).await?.result)
+}
+
+#[tokio::test]
+async fn visitors_and_claims_work_in_typescript_and_what_cannot_is_not_deployed() {
+    let cluster = Cluster::start_production("").await;
+    for (good, bad, cause) in [
+        (r#"write({ allow: "users" }"#, r#"write({ allow: "anyone" }"#, "only `read`"),
+        (r#"read({ allow: "users", "#, r#"read({ allow: "anyone", "#, "`claims` needs"),
+        (r#""/staff", allow: "users""#, r#""/staff", allow: "anyone""#, "must be for users"),
+        (r#"roles: "gate""#, "roles: []", "no empty list"),
+    ] {
+        let refusal = cluster.deploy(&APP.replace(good, bad), &[]).await.unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    cluster.deploy(APP, &[]).await.unwrap();
+
+    let [gate, bob] = [&GATE[..], &["user", "bob"]].map(|it| cluster.client_of(it, Protocol::Auto));
+    let (gate, bob, claims) = (gate.await, bob.await, json!({"roles": ["gate"]}));
+    assert_eq!(call(&gate, "enter").await.unwrap(), claims);
+    assert_eq!(call(&bob, "enter").await.unwrap(), json!({}));
+    assert_eq!(call(&gate, "list").await.unwrap(), "guests");
+    assert_eq!(get(&gate, "/staff").await.unwrap(), claims);
+    assert_eq!([status(call(&bob, "list").await), status(get(&bob, "/staff").await)], [403; 2]);
+
+    let target = roost_client::Target { token: None, ..cluster.target_of(&GATE).await };
+    let visitor = target.client([&cluster.nodes[1].url]).build().unwrap();
+    let mut watch = visitor.object("door", "a").watch::<String>("sign", &()).unwrap();
+    assert_eq!(watch.next().await.unwrap().result, "open");
+    assert_eq!(status(call(&visitor, "knock").await), 401);
+
+    assert_eq!(status(get(&visitor, "/shop/terms").await), 404, "nobody has asked for the demo");
+    cluster.run(&["tenant", "set", "default", "--compiled-in", "yes"]).await.unwrap();
+    get(&visitor, "/shop/terms").await.unwrap();
+}
+
+#[tokio::test]
+async fn until_the_upgrade_is_finished_a_method_that_asks_for_claims_waits_and_no_other_does() {
+    let cluster = Cluster::start_upgrading().await;
+    cluster.deploy(APP, &[]).await.unwrap();
+    let add = ["key", "add", "default", "--jwks", "https://127.0.0.1:1/keys"];
+    assert!(cluster.run(&add).await.unwrap_err().contains("finish-upgrade"));
+    let gate = cluster.client_of(&GATE, Protocol::Auto).await;
+    assert_eq!(call(&gate, "knock").await.unwrap(), "user");
+    assert_eq!(call(&gate, "list").await.unwrap(), "guests");
+    let mut entering = Box::pin(call(&gate, "enter"));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut entering).await.is_err());
+
+    cluster.run(&["finish-upgrade"]).await.unwrap();
+    assert_eq!(entering.await.unwrap(), json!({"roles": ["gate"]}));
+}
