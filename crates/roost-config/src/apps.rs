@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use ring::digest::{SHA256, digest};
+use roost_core::time::Timestamp;
 use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::{Description, ShapeRecord};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,16 @@ pub struct TenantApp {
     pub secret_changes: u64,
     #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
     pub past_spans: PastSpans,
+    /// By the id of each release above: its last deploy or rollback, if that has said whose it was.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub authors: BTreeMap<String, Author>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Author {
+    /// The subject of their token. It is empty if they needed none.
+    pub name: String,
+    pub at: Timestamp,
 }
 
 /// A release that some objects run in place of the live one.
@@ -90,6 +101,9 @@ pub struct Deploy {
     /// The spans that it cuts short. The node that records it fills this in. From wire version 7 on.
     #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
     pub ends: PastSpans,
+    /// That node fills this in too. From wire version 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<Author>,
 }
 
 impl FileHash {
@@ -158,6 +172,13 @@ impl TenantApp {
         self.undone.drain(..(self.undone.len() + self.earlier.len()).saturating_sub(EARLIER_KEPT));
     }
 
+    fn note_author(&mut self, Deploy { bundle, author, .. }: &Deploy) {
+        let Some(author) = author else { return };
+        self.authors.insert(bundle.id(), author.clone());
+        let listed = Vec::from_iter(self.running().chain(self.former()).map(Bundle::id));
+        self.authors.retain(|release, _| listed.contains(release));
+    }
+
     fn apply(&mut self, change: &AppChange) -> Result<()> {
         match change {
             AppChange::Deploy(deploy) => self.take_in(deploy)?,
@@ -177,7 +198,7 @@ impl TenantApp {
     }
 
     fn take_in(&mut self, deploy: &Deploy) -> Result<()> {
-        let Deploy { after, bundle, description, percent, is_rollback, ends } = deploy;
+        let Deploy { after, bundle, description, percent, is_rollback, ends, .. } = deploy;
         ensure!(*after == self.deploy, OVERTAKEN);
         ensure!((1..=100).contains(percent), "a share is 1% to 100%");
         if let Some(description) = description {
@@ -240,6 +261,9 @@ impl ClusterConfig {
         {
             app.keep_undone(before, deploy);
         }
+        if let AppChange::Deploy(deploy) = change {
+            app.note_author(deploy);
+        }
         self.replace_app(tenant, app);
         Ok(())
     }
@@ -280,7 +304,15 @@ mod tests {
 
     fn deploy(app: &mut TenantApp, code: &str, percent: u8, is_rollback: bool) -> Result<()> {
         let (after, bundle, ends) = (app.deploy, bundle(code), PastSpans::default());
-        app.take_in(&Deploy { after, bundle, description: None, percent, is_rollback, ends })
+        app.take_in(&Deploy {
+            after,
+            bundle,
+            description: None,
+            percent,
+            is_rollback,
+            ends,
+            author: None,
+        })
     }
 
     #[test]

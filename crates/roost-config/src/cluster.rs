@@ -620,7 +620,15 @@ mod tests {
                 let after = config.apps.get(DEFAULT_TENANT).map(|it| it.deploy).unwrap_or_default();
                 let bundle = Bundle([("app.js".into(), FileHash::of(code.as_bytes()))].into());
                 let (description, ends) = Default::default();
-                let deploy = Deploy { after, bundle, description, percent: 100, is_rollback, ends };
+                let deploy = Deploy {
+                    after,
+                    bundle,
+                    description,
+                    percent: 100,
+                    is_rollback,
+                    ends,
+                    author: None,
+                };
                 let (tenant, change) = (DEFAULT_TENANT.into(), AppChange::Deploy(deploy.into()));
                 config.apply(ConfigChange::App { tenant, change }).unwrap();
             }

@@ -28,7 +28,7 @@ mod tickets;
 mod tls;
 mod token_key;
 
-pub use apps::{AppChange, Bundle, Deploy, FileHash, TenantApp, Trial};
+pub use apps::{AppChange, Author, Bundle, Deploy, FileHash, TenantApp, Trial};
 pub use authority::{Authority, Identity, expiry_of};
 pub use backup::{BackupChange, BackupPlan, BackupRun, OtherStore};
 pub use class_names::{Claim, ClassNames};

@@ -1,6 +1,6 @@
 //! `roost releases`: which releases a tenant has, and how those in use are doing.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use roost_client::{Method, Target};
@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::Tenant;
-use crate::output::{self, Table};
+use crate::output::{self, Table, printable};
 use crate::remote::Remote;
 
 const LEDGER_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
@@ -45,6 +45,9 @@ struct Line {
     turns: u64,
     errors: u64,
     cpu_micros_per_turn: Option<f64>,
+    /// Of its last deploy or rollback. Neither is known of one from before 0.5.0.
+    deployed_by: Option<String>,
+    deployed_at: Option<String>,
 }
 
 pub async fn run(Args { target, tenant, json }: Args) -> Result<()> {
@@ -76,7 +79,20 @@ impl Listing {
                 usages.filter(|_| percent > 0).copied().sum();
             let cpu_micros_per_turn =
                 (timed_turns > 0).then(|| cpu.as_secs_f64() * 1e6 / timed_turns as f64);
-            Line { release, state, percent, turns, errors, cpu_micros_per_turn }
+            let author = app.authors.get(&release);
+            let deployed_by = author.map(|it| it.name.clone()).filter(|it| !it.is_empty());
+            let at = author.map(|it| SystemTime::UNIX_EPOCH + Duration::from_millis(it.at.0));
+            let deployed_at = at.map(|at| humantime::format_rfc3339_seconds(at).to_string());
+            Line {
+                release,
+                state,
+                percent,
+                turns,
+                errors,
+                cpu_micros_per_turn,
+                deployed_by,
+                deployed_at,
+            }
         };
         let tried = app.trial.as_ref().map_or(0, |it| it.percent);
         let releases = (app.trial.iter().map(|it| line(&it.bundle, "trial", tried)))
@@ -92,15 +108,36 @@ impl Listing {
         if self.releases.is_empty() {
             return "No app has been deployed.\n".into();
         }
-        let mut table =
-            Table::new(["release", "state", "objects", "turns", "errors", "CPU a turn"]);
-        for Line { release, state, percent, turns, errors, cpu_micros_per_turn } in &self.releases {
+        let mut table = Table::new([
+            "release",
+            "state",
+            "objects",
+            "turns",
+            "errors",
+            "CPU a turn",
+            "deployed",
+            "by",
+        ]);
+        for line @ Line { release, state, percent, turns, errors, cpu_micros_per_turn, .. } in
+            &self.releases
+        {
+            let [at, by] = [&line.deployed_at, &line.deployed_by]
+                .map(|it| printable(it.as_deref().unwrap_or("-")));
             let rate = 100.0 * *errors as f64 / (*turns).max(1) as f64;
             let cpu = cpu_micros_per_turn.map(|it| format!("{it:.0} µs")).unwrap_or_default();
             let errors = format!("{errors} ({rate:.2}%)");
             match percent {
-                0 => table.row([release, state, &"", &"", &"", &""]),
-                _ => table.row([release, state, &format!("{percent}%"), turns, &errors, &cpu]),
+                0 => table.row([release, state, &"", &"", &"", &"", &at, &by]),
+                _ => table.row([
+                    release,
+                    state,
+                    &format!("{percent}%"),
+                    turns,
+                    &errors,
+                    &cpu,
+                    &at,
+                    &by,
+                ]),
             }
         }
         match &self.nodes_behind[..] {

@@ -144,7 +144,8 @@ impl Rollout<'_> {
         let change = |description| {
             let (bundle, ends) = (bundle.clone(), Default::default());
             AppChange::Deploy(
-                Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
+                Deploy { after, bundle, description, percent, is_rollback, ends, author: None }
+                    .into(),
             )
         };
         let description = config.recordable(description);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Request};
-use roost_config::{AppChange, ClusterConfig, ConfigChange, Deploy, TenantApp};
-use roost_sdk::runtime::DeployNumber;
+use roost_config::{AppChange, Author, ClusterConfig, ConfigChange, Deploy, TenantApp};
+use roost_sdk::runtime::{Caller, DeployNumber};
 use tokio::time::timeout;
 
 use super::succession::{self, Succession};
@@ -92,7 +92,7 @@ pub(super) async fn serve(
                 format!("an app's declarations take at most {} MiB", MAX_CHANGE_BYTES >> 20);
             return Err(Problem::new(413, "too_large", detail));
         }
-        "change" => json(&change(node, tenant, parse(body)?).await?),
+        "change" => json(&change(node, tenant, parse(body)?, request.extensions().get()).await?),
         "report" => json(&report(node, tenant, parse(body)?).await),
         "log" => json(&read_log(node, tenant, parse(body)?).await),
         "secret" => json(&secrets::set(node, tenant, parse(body)?).await?),
@@ -102,7 +102,12 @@ pub(super) async fn serve(
 }
 
 /// Returns the app as it is afterwards. Repeating the call is harmless.
-async fn change(node: &Control, tenant: &str, change: AppChange) -> Result<TenantApp, Problem> {
+async fn change(
+    node: &Control,
+    tenant: &str,
+    change: AppChange,
+    caller: Option<&Caller>,
+) -> Result<TenantApp, Problem> {
     if let AppChange::Deploy(deploy) = &change
         && releases::are_stored(node, tenant, &deploy.bundle).await?.contains(&false)
     {
@@ -112,6 +117,14 @@ async fn change(node: &Control, tenant: &str, change: AppChange) -> Result<Tenan
         && !is_repeat(&config, tenant, &change)
     {
         let mut change = change.clone();
+        if let AppChange::Deploy(deploy) = &mut change {
+            deploy.author = match caller.filter(|_| config.map.wire_8_in_force()) {
+                Some(Caller::Server(name)) => {
+                    Some(Author { name: name.clone(), at: clock::wall() })
+                }
+                _ => None,
+            };
+        }
         if let (AppChange::Deploy(deploy), Some(app)) = (&mut change, config.apps.get(tenant)) {
             let succession = Succession::of(node, tenant, app, deploy).await?;
             let is_new = !app.has_admitted(deploy);
@@ -140,7 +153,9 @@ fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {
         // A name may be retired more than once. Any other change has a nonce, or names the one before it.
         (_, AppChange::Retire(_) | AppChange::Import(_)) => false,
         (AppChange::Deploy(made), AppChange::Deploy(new)) => {
-            made.after == new.after && **made == Deploy { ends: made.ends.clone(), ..*new.clone() }
+            let as_filled_in =
+                || Deploy { ends: made.ends.clone(), author: made.author.clone(), ..*new.clone() };
+            made.after == new.after && **made == as_filled_in()
         }
         _ => made == change,
     };

@@ -1,11 +1,11 @@
 //! A TypeScript app admits visitors, and sees and requires its users' claims.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use roost_client::{Client, Protocol};
 use serde_json::{Value, json};
 
-use crate::deployment::Cluster;
+use crate::deployment::{AppFolder, Cluster, outcome};
 use crate::tenants::{get, status};
 
 const APP: &str = r#"
@@ -73,4 +73,21 @@ async fn until_the_upgrade_is_finished_a_method_that_asks_for_claims_waits_and_n
 
     cluster.run(&["finish-upgrade"]).await.unwrap();
     assert_eq!(entering.await.unwrap(), json!({"roles": ["gate"]}));
+}
+
+#[tokio::test]
+async fn each_release_is_listed_with_who_deployed_it_and_when() {
+    let (cluster, began) = (Cluster::start_production("").await, SystemTime::now());
+    cluster.deploy(APP, &[]).await.unwrap();
+    let next = AppFolder::with(&APP.replace("open", "shut"));
+    let deployer = cluster.target_of(&["deployer", "ci"]).await;
+    outcome(&mut cluster.command_of(&deployer, &["deploy", next.path()])).await.unwrap();
+
+    let listing = cluster.run(&["releases", "--json"]).await.unwrap();
+    let releases = serde_json::from_str::<Value>(&listing).unwrap()["releases"].take();
+    assert_eq!([&releases[0]["deployed_by"], &releases[1]["deployed_by"]], ["ci", "operator"]);
+    let at: jiff::Timestamp = releases[0]["deployed_at"].as_str().unwrap().parse().unwrap();
+    let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.as_second() as u64);
+    let slack = Duration::from_secs(2);
+    assert!((began - slack..SystemTime::now() + slack).contains(&at), "{listing}");
 }

@@ -106,6 +106,15 @@ impl Exchange {
         std::mem::take(&mut self.head).to_request(body)
     }
 
+    /// With its caller among its extensions, since a deploy is recorded under their name.
+    fn take_admin_request(&mut self, body: Bytes) -> Request<Bytes> {
+        let mut request = self.take_request(body);
+        if let Some(grant) = &self.grant {
+            request.extensions_mut().insert(grant.identity.caller.clone());
+        }
+        request
+    }
+
     /// `None` if the request needs a token and has none.
     pub fn identify(&mut self) -> Result<Option<Grant>, Problem> {
         self.grant = access::identify(&self.node, &self.head)?;
@@ -323,7 +332,7 @@ async fn scrape(exchange: &mut Exchange) -> Response {
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
     let body = exchange.body(max_bytes).await?;
     let _busy = exchange.place.busy();
-    admin::serve(exchange.node.control.clone(), exchange.take_request(body)).await
+    admin::serve(exchange.node.control.clone(), exchange.take_admin_request(body)).await
 }
 
 async fn serve_deployer(
@@ -334,7 +343,8 @@ async fn serve_deployer(
     access::charge(&node, deployer)?;
     let body = exchange.body(MAX_ADMIN_BODY_BYTES).await?;
     let _busy = exchange.place.busy();
-    admin::apps::serve_deployer(&node.control, &deployer.tenant, &exchange.take_request(body)).await
+    admin::apps::serve_deployer(&node.control, &deployer.tenant, &exchange.take_admin_request(body))
+        .await
 }
 
 /// The driver takes up the change before it next sends anything.
