@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use roost_sdk::console::{self, Level};
 use roost_sdk::runtime::{Address, Call};
-use roost_sdk::{Caller, Failure, Secrets};
+use roost_sdk::{Caller, Claims, Failure, Secrets};
 use serde_json::json;
 use wasmtime::Result;
 use wasmtime::error::Context;
 
 use crate::description::{Description, Method};
 use crate::source_map::{BUNDLE, SourceMap};
-use crate::types::{Bounds, Data, Mismatch, Type};
+use crate::types::{Bounds, Data, MAX_SAFE_INTEGER, Mismatch, Type};
 use crate::vm::{Atom, Engine, Fault, HostFunction, Image, Js, Tag, Value};
 
 /// The global in which a bundle leaves what `link.ts` returns.
@@ -149,6 +149,24 @@ pub fn caller_json(caller: &Caller) -> serde_json::Value {
         }
         Caller::Itself => json!({"kind": "itself"}),
     }
+}
+
+/// No app chooses what a token says, so an integer that a number cannot hold goes as text, and fails nothing.
+pub fn claims_json(claims: &Claims) -> serde_json::Value {
+    fn spell_out(value: &mut serde_json::Value) {
+        use serde_json::Value::{Array, Number, Object};
+        match value {
+            Number(it) if it.as_i128().is_some_and(|it| it.abs() > MAX_SAFE_INTEGER.into()) => {
+                *value = it.to_string().into();
+            }
+            Array(items) => items.iter_mut().for_each(spell_out),
+            Object(members) => members.values_mut().for_each(spell_out),
+            _ => {}
+        }
+    }
+    let mut json = claims.to_value();
+    spell_out(&mut json);
+    json
 }
 
 /// The place in a list that an argument of a host function names.

@@ -6,7 +6,10 @@ export type Caller =
   | { kind: "object"; class: string; id: string }
   | { kind: "itself" };
 
-/** What a user's token says, but for `sub`, `aud`, `exp`, `nbf`, `iat`, and Roost's own `role` and `tenant`. */
+/**
+ * What a user's token says, but for `sub`, `aud`, `exp`, `nbf`, `iat`, and Roost's own `role` and `tenant`.
+ * An integer that a number cannot hold is a string.
+ */
 export type Claims = { readonly [name: string]: unknown };
 
 /** Each claim must equal this, or be a list that has it. A list or an object asks for each of its parts. */

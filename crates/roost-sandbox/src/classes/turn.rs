@@ -9,7 +9,7 @@ use wasmtime::{Result, bail, ensure};
 
 use super::{Answered, Rights, TurnScope};
 use crate::description::Method;
-use crate::program::{caller_json, listed, text};
+use crate::program::{caller_json, claims_json, listed, text};
 use crate::types::{Data, Type};
 use crate::vm::{Arguments, HostFunction, Js, Tag, Value};
 
@@ -34,7 +34,7 @@ fn fact(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
                 "id" => json!(turn.id()),
                 "tenant" => json!(turn.tenant()),
                 "caller" => caller_json(turn.caller()),
-                "claims" => turn.claims().to_value(),
+                "claims" => claims_json(turn.claims()),
                 "version" => json!(turn.version()),
                 "uniqueName" => json!(turn.unique_name()),
                 "lives" => turn.lives().into_iter().map(hex).collect(),

@@ -7,7 +7,7 @@ use wasmtime::{Result, bail};
 
 use super::TaskScope;
 use super::fetch::Headers;
-use crate::program::caller_json;
+use crate::program::{caller_json, claims_json};
 use crate::types::Data;
 use crate::vm::{Arguments, Js, Value};
 
@@ -34,7 +34,7 @@ fn part_of(edge: &Edge, name: &str) -> Result<Data> {
             Data::Map(edge.parameters().iter().map(|(name, it)| (name.clone(), text(it))).collect())
         }
         "caller" => edge.caller().map_or(Ok(Data::Null), |it| Data::of(caller_json(it)))?,
-        "claims" => Data::of(edge.claims().to_value())?,
+        "claims" => Data::of(claims_json(edge.claims()))?,
         "site" => text(edge.site()),
         "clientAddress" => Data::Text(edge.client_address().to_string()),
         "bytes" => Data::Bytes(request.body().clone()),

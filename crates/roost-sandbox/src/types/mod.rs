@@ -22,7 +22,7 @@ pub use self::check::{Bounds, Mismatch};
 pub use self::data::Data;
 
 /// The largest integer that a JavaScript number tells from its neighbours.
-const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
+pub const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
 
 /// `sdk/typescript/src/types.ts` writes these. Callbacks that are to answer store them too.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

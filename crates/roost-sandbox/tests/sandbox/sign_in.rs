@@ -20,7 +20,8 @@ const APP: &str = r#"
       (_, edge) => Response.json(edge.claims));
     export default app({ classes: { door: Door }, routes: [staff] });
 "#;
-const GATE: [&str; 4] = ["user", "ann", "--claims", r#"{"roles": ["gate"]}"#];
+const GATE: [&str; 4] =
+    ["user", "ann", "--claims", r#"{"roles": ["gate"], "id": 9007199254740993}"#];
 
 async fn call(client: &Client, method: &str) -> Result<Value, roost_client::Error> {
     Ok(client.object("door", "a").call(method, &()).await?.result)
@@ -41,7 +42,8 @@ async fn visitors_and_claims_work_in_typescript_and_what_cannot_is_not_deployed(
     cluster.deploy(APP, &[]).await.unwrap();
 
     let [gate, bob] = [&GATE[..], &["user", "bob"]].map(|it| cluster.client_of(it, Protocol::Auto));
-    let (gate, bob, claims) = (gate.await, bob.await, json!({"roles": ["gate"]}));
+    let (gate, bob, claims) =
+        (gate.await, bob.await, json!({"roles": ["gate"], "id": "9007199254740993"}));
     assert_eq!(call(&gate, "enter").await.unwrap(), claims);
     assert_eq!(call(&bob, "enter").await.unwrap(), json!({}));
     assert_eq!(call(&gate, "list").await.unwrap(), "guests");
@@ -72,7 +74,7 @@ async fn until_the_upgrade_is_finished_a_method_that_asks_for_claims_waits_and_n
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut entering).await.is_err());
 
     cluster.run(&["finish-upgrade"]).await.unwrap();
-    assert_eq!(entering.await.unwrap(), json!({"roles": ["gate"]}));
+    assert_eq!(entering.await.unwrap(), json!({"roles": ["gate"], "id": "9007199254740993"}));
 }
 
 #[tokio::test]
