@@ -10,6 +10,7 @@ pub mod claims;
 mod deploys;
 pub(crate) mod drains;
 pub mod ids;
+mod kept_key_set;
 pub(crate) mod key_sets;
 mod landmarks;
 pub(crate) mod ledger;
@@ -82,7 +83,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
         .with_class::<release_files::FileList>()
         .with_class::<allowances::Allowance>()
         .with_class::<secrets::Vault>()
-        .with_class::<key_sets::KeptKeySet>()
+        .with_class::<kept_key_set::KeptKeySet>()
 }
 
 /// Starts the background tasks.

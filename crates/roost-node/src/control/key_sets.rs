@@ -1,10 +1,8 @@
 //! Follows the keys that tenants' sign-in services publish.
 //!
 //! A node has them in memory, so no token with a known key waits for anything. It asks [their
-//! object](kept) now and then, and when a token names a key that it lacks. The last keys that were fetched
+//! object](super::kept_key_set) now and then, and when a token names a key that it lacks. The last keys that were fetched
 //! stay good for as long as the service is down. A node that cannot reach the object fetches by itself.
-
-mod kept;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -26,8 +24,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-pub use self::kept::KeptKeySet;
-use self::kept::{FETCH_EVERY, FETCH_WITHIN, Fetched, Standing};
+use super::kept_key_set::{FETCH_EVERY, FETCH_WITHIN, Fetched, KeptKeySet, Standing};
 use crate::clock;
 use crate::control::Control;
 use crate::exec::releases::fetch::GuardedFetch;
