@@ -1238,9 +1238,10 @@ Content-Type: ${type2}\r
     },
     mintId: () => host.mintId()
   };
-  for (const name of ["params", "caller", "claims", "site", "clientAddress"]) {
+  for (const name of ["params", "caller", "site", "clientAddress"]) {
     defineLazily(edge, name, () => part(name));
   }
+  Object.defineProperty(edge, "claims", { get: () => part("claims") });
   function respond(response) {
     try {
       if (!(response instanceof Response))

@@ -26,6 +26,9 @@ struct Description {
     nodes: Vec<Node>,
     /// Also true under `roost dev`.
     test_bed: bool,
+    /// Release 0.4.0 does not say, and reads none under `roost dev`.
+    #[serde(default)]
+    reads_tokens: bool,
 }
 
 /// A client for calls that need no more than a tenant's token. `tenant` is for the operator, whose
@@ -45,7 +48,9 @@ pub async fn any_gateway(
     }
     let (target, cluster): (_, Description) = first_answer(target, "/v1/cluster").await?;
     ensure!(
-        !cluster.test_bed || tenant.is_none_or(|tenant| tenant == DEFAULT_TENANT),
+        !cluster.test_bed
+            || cluster.reads_tokens
+            || tenant.is_none_or(|tenant| tenant == DEFAULT_TENANT),
         "this cluster reads no tokens, so its calls reach only the tenant `{DEFAULT_TENANT}`"
     );
     let urls = target.url.iter().chain(cluster.nodes.iter().map(|node| &node.url));

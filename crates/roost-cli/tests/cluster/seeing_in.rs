@@ -81,7 +81,10 @@ async fn list_and_inspect_find_objects_wherever_they_have_moved_and_say_why() {
     assert_eq!(cluster.roost(&["inspect", "cart", "a", "--json"]).await.json()["pinned"], false);
     assert!(cluster.roost(&["inspect", "cart", "gone"]).await.ok().contains("does not exist"));
     let rival = cluster.roost(&["inspect", "cart", "a", "--tenant", "rival"]).await.error();
-    assert!(rival.contains("only the tenant `default`"), "{rival}");
+    assert!(rival.contains("tenant does not exist"), "{rival}");
+    cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
+    let rivals = cluster.roost(&["inspect", "cart", "a", "--tenant", "rival"]).await.ok();
+    assert!(rivals.contains("does not exist"), "{rivals}");
 }
 
 #[tokio::test]

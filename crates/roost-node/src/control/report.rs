@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_config::{ClusterConfig, ConfigVersion, OwnSettings, expiry_of};
+use roost_config::{ClusterConfig, ConfigVersion, Mode, OwnSettings, expiry_of};
 use roost_core::ids::ShardId;
 use roost_core::shard::Status;
 use roost_disk::Usage;
@@ -134,5 +134,6 @@ pub(crate) fn describe(config: &ClusterConfig) -> Value {
         json!({"name": info.name, "site": map.site(info.site).name, "url": url})
     };
     let nodes: Vec<_> = config.nodes().filter(|&node| map.is_in_service(node)).map(entry).collect();
-    json!({"test_bed": config.mode.is_open(), "nodes": nodes, "topology": map.topology()})
+    let (test_bed, reads_tokens) = (config.mode.is_open(), config.mode != Mode::TestBed);
+    json!({"test_bed": test_bed, "reads_tokens": reads_tokens, "nodes": nodes, "topology": map.topology()})
 }

@@ -48,9 +48,11 @@ const edge = {
   },
   mintId: () => host.mintId(),
 } satisfies Partial<Edge>;
-for (const name of ["params", "caller", "claims", "site", "clientAddress"] as const) {
+for (const name of ["params", "caller", "site", "clientAddress"] as const) {
   defineLazily(edge, name, () => part(name));
 }
+// They are personal, so a handler that logs its `edge` leaves them out.
+Object.defineProperty(edge, "claims", { get: () => part("claims") });
 
 function respond(response: unknown): void {
   try {

@@ -44,6 +44,7 @@ pub async fn wait_and_hold(cluster: &Cluster, position: u64) {
 #[tokio::test]
 async fn a_user_holds_seats_as_soon_as_the_queue_admits_them_and_not_before() {
     let cluster = Cluster::production().await;
+    cluster.roost(&["tenant", "set", "default", "--compiled-in", "yes"]).await.ok();
     open(&cluster).await;
     assert_eq!(hold(&cluster, "eve", 9).await.as_deref(), Some("not_admitted"));
     wait_and_hold(&cluster, 0).await;
