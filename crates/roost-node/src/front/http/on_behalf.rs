@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use roost_core::ids::ObjectKey;
 use roost_sdk::runtime::{Call, Caller};
 use tokio::time::timeout;
@@ -45,6 +46,10 @@ impl Drop for OnBehalf {
     fn drop(&mut self) {
         let Some((node, object, call, asked)) = self.0.take() else { return };
         let (call, runtime) = (scope_of(&object, &call), node.exec.tenant.routes.runtime());
+        // A crash that is known is blamed before the asker hears of it, or its next call could come first.
+        if node.exec.blocks.blame_when_crashed(&call, asked.asker).now_or_never().is_some() {
+            return;
+        }
         let node = node.clone();
         runtime.spawn(async move {
             let blamed = node.exec.blocks.blame_when_crashed(&call, asked.asker);
