@@ -140,7 +140,10 @@ export class Gateways {
         mayAskTime = false;
         continue;
       }
-      if ("body" in reply) return reply as Success<Body>;
+      if ("body" in reply) {
+        if (reply.elsewhere !== undefined) this.#turnTo(reply.elsewhere, gateway);
+        return reply as Success<Body>;
+      }
 
       const { error, retryAfterMs, correction, dismissed, socketBroke } = reply;
       if (correction !== undefined) this.#time.correct(correction);
@@ -164,12 +167,17 @@ export class Gateways {
     return this.#all[this.#index] as LivenessProbe;
   }
 
-  /** Only to one of the client's own gateways, so that no answer can send a token elsewhere. */
-  #turnTo(neighbour: string | undefined, full: LivenessProbe): boolean {
-    const index = this.#all.findIndex(({ url }) => url === neighbour?.replace(/\/$/, ""));
-    if (index < 0 || this.#all[index] === full) return false;
+  /**
+   * Only to one of the client's own gateways, so that no answer can send a token elsewhere. Any of
+   * those that are named will do, so that clients spread out.
+   */
+  #turnTo(neighbours: string | undefined, from: LivenessProbe): boolean {
+    const named = neighbours?.split(" ").map((url) => url.replace(/\/$/, ""));
+    const known = this.#all.filter((gateway) => gateway !== from && named?.includes(gateway.url));
+    const chosen = known[Math.floor(Math.random() * known.length)];
+    if (chosen === undefined) return false;
     this.#failback.postpone();
-    if (full === this.#inUse) this.#index = index;
+    if (from === this.#inUse) this.#index = this.#all.indexOf(chosen);
     return true;
   }
 

@@ -90,9 +90,9 @@ export class Http {
     ) {
       throw new NotFromNode(status);
     }
-    if (problem === undefined)
-      return { body, owner: headers.get("roost-owner") ?? undefined, time };
-    return failure(response, problem);
+    if (problem !== undefined) return failure(response, problem);
+    const elsewhere = headers.get("roost-elsewhere") ?? undefined;
+    return { body, owner: headers.get("roost-owner") ?? undefined, time, elsewhere };
   }
 
   /** A handler chooses its own `Content-Type`, so only `Roost-Time` shows that its answer is a node's. */
@@ -115,7 +115,8 @@ export class Http {
       if (refusal === undefined || refusal.has("roost-timed")) throw new NotFromNode(status);
       this.#untimed.add(gateway);
     }
-    return { body: response, owner: undefined, time };
+    const elsewhere = headers.get("roost-elsewhere") ?? undefined;
+    return { body: response, owner: undefined, time, elsewhere };
   }
 
   /** It goes in `Accept` and comes back in `Content-Type`, which proxies keep and browsers allow. */

@@ -77,7 +77,7 @@ export class LivenessProbe {
       // A proxy may keep this path for itself.
       if (!isNodes && !(await this.#http.refusalAt(this.url, { signal }))) return "absent";
       this.#hear();
-      return response.ok ? "healthy" : "unhealthy";
+      return response.ok && !response.headers.has("roost-elsewhere") ? "healthy" : "unhealthy";
     } catch {
       return "absent";
     }

@@ -32,6 +32,8 @@ export interface Success<Body = unknown> {
   owner: string | undefined;
   /** The cluster's time, if the gateway told it. */
   time?: string | undefined;
+  /** If the gateway limps: its well neighbours' URLs, with a space between each two. */
+  elsewhere?: string | undefined;
 }
 
 export interface Failure {

@@ -89,6 +89,19 @@ test("calls go to the neighbour that a busy gateway names, if the client knows i
   assert.equal(keyOf(calm.requests[0] ?? {}), keyOf(full.requests[0] ?? {}));
 });
 
+test("a limping gateway's answer counts, and later calls go to a neighbour that it names", async (t) => {
+  const serving = () => gatewayDeafToProbes(t, answer(null, 1));
+  const [next, calm, stranger] = [await serving(), await serving(), await serving()];
+  const slow = await gatewayDeafToProbes(t, (response) =>
+    answer(7, 1)(response.setHeader("roost-elsewhere", `${stranger.url} ${calm.url}`)),
+  );
+  const log = logAt(slow, next, calm);
+  assert.equal((await log.call("append")).result, 7);
+  await log.call("append");
+  const counts = [slow, next, calm, stranger].map(({ requests }) => requests.length);
+  assert.deepEqual(counts, [1, 0, 1, 0]);
+});
+
 test("a call to a silent gateway ends at its timeout or its signal", async (t) => {
   const silent = await fakeGateway(t, () => {});
   const hasty = new Roost({ gateways: [silent.url], timeoutMs: 50 }).object("log", "a");

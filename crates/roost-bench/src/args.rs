@@ -8,7 +8,7 @@ use crate::options::{MintToken, Options};
 use crate::plan::Workload;
 use crate::workloads::{
     Aimed, Chaos, Crush, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
-    MassDelete, MassLapse, OnSale, Register, SiteLoss, Stadium, Surge, Watchers,
+    MassDelete, MassLapse, OnSale, Register, SiteLoss, SlowMachine, Stadium, Surge, Watchers,
 };
 
 /// Load a cluster, check every answer and report the figures
@@ -35,6 +35,8 @@ enum Choice {
     SiteLoss(With<SiteLoss>),
     /// The on-sale while a site keeps pausing, restarting or losing its links
     Limp(With<Limp>),
+    /// The on-sale while one busy machine is starved of CPU, or pauses briefly and often
+    SlowMachine(With<SlowMachine>),
     /// Registers whose users shift, swing or spread, each at 100 requests/s by default
     Demand(With<Demand>),
     /// Many lukewarm registers whose users drift round the world
@@ -69,8 +71,16 @@ impl BenchArgs {
 
     /// Whether the caller must see to it that the TypeScript on-sale is deployed.
     pub fn must_deploy(&mut self) -> Result<bool> {
-        const ABLE: [&str; 7] =
-            ["on-sale", "chaos", "site-loss", "limp", "aimed", "surge", "hot-object"];
+        const ABLE: [&str; 8] = [
+            "on-sale",
+            "chaos",
+            "site-loss",
+            "limp",
+            "slow-machine",
+            "aimed",
+            "surge",
+            "hot-object",
+        ];
         let (name, _, options) = self.parts();
         ensure!(
             !options.typescript || ABLE.contains(&name),
@@ -95,6 +105,7 @@ impl BenchArgs {
             Choice::Chaos(it) => it.named("chaos"),
             Choice::SiteLoss(it) => it.named("site-loss"),
             Choice::Limp(it) => it.named("limp"),
+            Choice::SlowMachine(it) => it.named("slow-machine"),
             Choice::Demand(it) => it.named("demand"),
             Choice::Drift(it) => it.named("drift"),
             Choice::LargeObject(it) => it.named("large-object"),

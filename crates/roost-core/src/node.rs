@@ -387,6 +387,11 @@ impl Node {
         self.router.on_door_full(&self.cx)
     }
 
+    /// While the node limps: the neighbours that would serve its clients better, if any would.
+    pub fn elsewhere(&self) -> &[roost_types::ids::NodeId] {
+        self.router.elsewhere()
+    }
+
     pub fn refounding(&mut self, joining: &mut Joining) -> Option<MapChange> {
         joining.refounding(&self.cx, &mut self.shards)
     }
@@ -481,6 +486,7 @@ impl Node {
                 (_, Message::HotSpots(spots)) => runners.shared.on_hot_spots(cx, spots),
                 (_, Message::Behind(shard, wait)) => router.on_behind(cx, shard, wait),
                 (_, Message::Balance(report)) => router.on_balance(cx, report),
+                (_, Message::Lateness(report)) => router.on_lateness(cx, report),
                 (_, Message::Broadcast(events)) => {
                     out.pass_on([Output::Broadcast(events)].into_iter())
                 }

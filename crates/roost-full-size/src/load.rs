@@ -29,6 +29,7 @@ pub struct Load {
     pub seconds: u32,
     pub browsers: Option<u16>,
     pub loss: Option<Loss>,
+    has_slow_machine: bool,
     /// Further arguments of `roost bench`.
     extras: Vec<String>,
 }
@@ -58,6 +59,7 @@ impl Load {
             objects: options.objects.unwrap_or(peak.objects),
             browsers: options.browsers,
             loss: options.lose_site,
+            has_slow_machine: options.slow_machine.is_some(),
             extras,
             ..peak
         })
@@ -88,6 +90,7 @@ impl Load {
             seconds,
             browsers: None,
             loss: None,
+            has_slow_machine: false,
             extras: Vec::new(),
         })
     }
@@ -100,6 +103,7 @@ impl Load {
     pub fn arguments(&self) -> Vec<String> {
         let Self { rate, objects, seconds, .. } = self;
         let workload = match self.loss {
+            None if self.has_slow_machine => "slow-machine --outside --slow-at=0",
             None => "on-sale",
             Some(Loss::Killed) => "site-loss --lose-at=0.5",
             Some(Loss::Silent) => "site-loss --lose-at=0.5 --freeze",

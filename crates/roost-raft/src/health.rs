@@ -153,6 +153,10 @@ impl Health {
 
 fn check_shards(cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
     let now = cx.now.instant;
+    // One that has been replaced in all of them would find nothing wrong, even if it were cut off.
+    if counted(cx, replicas).next().is_none() && counted_loans(cx, replicas).next().is_none() {
+        return Err(Unhealthy::CatchingUp);
+    }
     let commits = |loan: &Loan| loan.leading().is_some_and(|it| it.can_commit(now));
     if counted(cx, replicas).filter_map(Replica::follower).any(Follower::is_mute) {
         Err(Unhealthy::Mute)

@@ -623,7 +623,7 @@ impl Shards {
         self.check_health(cx).is_ok()
     }
 
-    /// Whether most of the node's leaders find that it keeps them waiting again and again.
+    /// Whether the node keeps others waiting again and again.
     pub fn limps(&self) -> bool {
         self.hub.peers.is_limping()
     }

@@ -120,10 +120,15 @@ impl Meter {
         self.shard_threads[shard_thread].count_round(took);
     }
 
+    /// The driver was due this long ago, and has been paused.
+    pub fn on_resumed(&mut self, stalled: Duration) {
+        self.efforts.stalls.count_round(HoldUp { worked: Duration::ZERO, stalled });
+    }
+
     /// For a round of the driver that `ends` then.
     pub fn on_round(&mut self, ends: Duration, round: HoldUp, calls: u64) -> Option<Load> {
         self.efforts.driver.count_round(round.worked);
-        self.efforts.withheld += round.stalled;
+        self.efforts.stalls.count_round(round);
         self.efforts.calls += calls;
         let span = Some(ends - self.since).filter(|&span| span >= MEASURE_EVERY)?;
         let threads = self.shard_threads.len();

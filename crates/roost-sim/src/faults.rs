@@ -91,6 +91,7 @@ impl Sim {
     }
 
     pub fn resume(&mut self, id: NodeId) {
+        self.count_pause(id);
         let Some(process) = self.process(id) else { return };
         process.paused = false;
         self.read_backlog_locally(id);

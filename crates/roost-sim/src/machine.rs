@@ -348,6 +348,15 @@ impl Sim {
         self.plan_wake(id);
     }
 
+    /// As a real driver, it sees a pause only from when a timer was due.
+    pub(crate) fn count_pause(&mut self, id: NodeId) {
+        let Machine { clock, process, .. } = &mut self.machines[id.0 as usize];
+        if let Some(process) = process.as_mut().filter(|it| it.paused) {
+            let due = clock.time_of(process.node.wake_at()).max(process.busy_until);
+            process.meter.on_resumed(self.now.saturating_sub(due));
+        }
+    }
+
     fn is_due(&self, id: NodeId) -> bool {
         self.next_step(id).is_some_and(|at| at <= self.now)
     }

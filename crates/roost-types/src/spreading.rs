@@ -11,6 +11,8 @@ pub struct Spreading {
     pub takers: Vec<(ShardId, NodeId)>,
     /// Shards, each with a node that it would fill again.
     pub barred: Vec<(ShardId, NodeId)>,
+    /// This node's machine is slow beside its neighbours', so all its shards should go.
+    pub is_slow: bool,
 }
 
 impl Spreading {

@@ -113,6 +113,8 @@ struct Recovery {
     /// sites that lost nodes, and by all others.
     displaced_users: Latencies,
     other_users: Latencies,
+    /// The same of all users, in the two seconds after that, and from then on.
+    later: [Latencies; 3],
 }
 
 impl Recovery {
@@ -126,6 +128,8 @@ impl Recovery {
                     false => &mut self.other_users,
                 };
                 users.add(sample.latency_ms());
+            } else if reach.is_near_write(sample) && since_loss >= 1.0 {
+                self.later[(since_loss as usize).min(3) - 1].add(sample.latency_ms());
             }
         }
     }
@@ -162,11 +166,16 @@ impl Study for Recovery {
             let name = format!("the neighbours' near writes in the next second, p99 ms, {users}");
             (name, latencies.quantile_ms(0.99))
         };
-        Findings::from([
+        let later = ["in second 2", "in second 3", "later"].iter().zip(&self.later);
+        let later = later.filter(|(_, it)| it.count() > 0).map(|(when, it)| {
+            (format!("the neighbours' near writes, p99 ms, {when}"), it.quantile_ms(0.99))
+        });
+        let first = [
             split("users of the struck sites", &self.displaced_users),
             split("other users", &self.other_users),
             ("seconds until every orphan had answered".to_owned(), self.all_answered),
             ("longest wait for an orphan, ms".to_owned(), self.longest_wait_ms),
-        ])
+        ];
+        first.into_iter().chain(later).collect()
     }
 }

@@ -13,7 +13,8 @@ use serde::Serialize;
 
 use crate::remote::Remote;
 
-const LIMP: &str = "it keeps pausing, restarting or losing its links: check its machine";
+const LIMP: &str =
+    "it is starved, or keeps pausing, restarting or losing its links: check its machine";
 const FULL: &str = "its disk is nearly full, so it falls behind its shards: add room";
 
 #[derive(Serialize)]

@@ -91,6 +91,7 @@ impl<'a> Retries<'a> {
     }
 
     /// The gateway for the next attempt: the next that is not shunned, or just the next if all are.
+    /// The first attempt passes over one that limps, for a neighbour that it has named.
     pub fn gateway(&mut self) -> &'a Arc<Gateway> {
         let Shared { gateways, lanes, http, .. } = self.client;
         let (lane, count) = (self.lane, gateways.all.len());
@@ -101,6 +102,12 @@ impl<'a> Retries<'a> {
             }
             at(self.turn).consider_pardon(http);
             self.turn += 1;
+        }
+        if self.failures == 0
+            && let Some(turn) = at(self.turn).endpoint.elsewhere.choose(|url| self.turn_of(url))
+        {
+            at(self.turn).consider_pardon(http);
+            self.turn = turn;
         }
         at(self.turn)
     }
@@ -190,7 +197,8 @@ impl<'a> Retries<'a> {
                 Some(if untried_gateway { Duration::ZERO } else { self.back_off(None) })
             }
             Error::Problem(problem) if problem.retryable => {
-                if let Some(turn) = self.turn_of_neighbour(problem) {
+                let neighbour = problem.elsewhere.as_ref().filter(|_| !self.was_sent_on);
+                if let Some(turn) = neighbour.and_then(|url| self.turn_of(url)) {
                     (self.turn, self.was_sent_on) = (turn, true);
                     return Some(Duration::ZERO);
                 }
@@ -205,8 +213,8 @@ impl<'a> Retries<'a> {
     }
 
     /// Only among the client's own gateways, so that no answer can send a token elsewhere.
-    fn turn_of_neighbour(&self, problem: &Problem) -> Option<usize> {
-        let url = problem.elsewhere.as_ref().filter(|_| !self.was_sent_on)?.trim_end_matches('/');
+    fn turn_of(&self, neighbour: &str) -> Option<usize> {
+        let url = neighbour.trim_end_matches('/');
         let Shared { gateways, lanes, .. } = self.client;
         let count = gateways.all.len();
         (self.turn + 1..self.turn + count).find(|&turn| {

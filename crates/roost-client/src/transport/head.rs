@@ -16,6 +16,8 @@ pub(crate) struct Head {
     /// The word that it repeats from the request, if any.
     pub echo: Option<u64>,
     pub owner: Option<String>,
+    /// The neighbours that a limping gateway names.
+    pub elsewhere: Option<String>,
     pub retry_after_seconds: Option<u32>,
 }
 
@@ -35,6 +37,7 @@ impl Head {
             b"roost-timed" => self.times_routes = value == b"routes",
             b"content-type" => self.echo = echo_in(value),
             b"roost-owner" => self.owner = parse(value),
+            b"roost-elsewhere" => self.elsewhere = parse(value),
             b"retry-after" => self.retry_after_seconds = parse(value),
             _ => {}
         }

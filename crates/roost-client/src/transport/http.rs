@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use super::cluster_time::ClusterTime;
+use super::elsewhere::Elsewhere;
 use super::fallback::Fallback;
 use super::head::Head;
 use super::http2::{Http2, NotTaken};
@@ -70,6 +71,7 @@ pub(crate) struct Endpoint {
     pub url: String,
     parsed_url: Uri,
     pub trickle: Arc<Trickle>,
+    pub elsewhere: Arc<Elsewhere>,
     pub(super) way: Way,
     calls: Line<Http2>,
     watches: WatchLines,
@@ -78,9 +80,9 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     pub fn new(url: String) -> Self {
-        let (trickle, way, calls, watches, fallback) = Default::default();
+        let (trickle, elsewhere, way, calls, watches, fallback) = Default::default();
         let parsed_url = url.parse().expect("gateway URLs are checked when the client is built");
-        Self { url, parsed_url, trickle, way, calls, watches, fallback }
+        Self { url, parsed_url, trickle, elsewhere, way, calls, watches, fallback }
     }
 
     /// A proxy may serve the gateway under a path of its own.

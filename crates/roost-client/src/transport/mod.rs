@@ -2,6 +2,7 @@
 
 mod cluster_time;
 mod differences;
+mod elsewhere;
 pub mod events;
 mod fallback;
 mod head;

@@ -55,6 +55,7 @@ impl Response {
     }
 
     pub async fn finish(mut self, gateway: &Endpoint) -> Result<Whole, Error> {
+        gateway.elsewhere.hear(self.head.elsewhere.as_deref());
         let began = Instant::now();
         // Most bodies come in one part, which is then neither copied nor listed.
         let (mut first, mut rest) = (None, Vec::new());

@@ -23,6 +23,7 @@ use tokio_tungstenite::tungstenite::{self, Message};
 use super::KEEP_ALIVE;
 use super::cluster_time::{ClusterTime, Correction};
 use super::differences::LastBody;
+use super::elsewhere::Elsewhere;
 use super::head::Head;
 use super::http::{Endpoint, Http};
 use super::line::{Connection, Line};
@@ -140,7 +141,7 @@ impl SocketSlot {
             time.inspect(|&time| http.time.hear(time));
             tokio::spawn(serve(
                 socket,
-                gateway.trickle.clone(),
+                (gateway.trickle.clone(), gateway.elsewhere.clone()),
                 http.time.clone(),
                 inbox,
                 when_idle,
@@ -226,7 +227,7 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<(Stream, Option<u64
 /// Runs until the socket fails or falls silent, or can get no more commands and owes no answer.
 async fn serve(
     socket: Stream,
-    trickle: Arc<Trickle>,
+    (trickle, elsewhere): (Arc<Trickle>, Arc<Elsewhere>),
     time: Arc<ClusterTime>,
     mut commands: mpsc::UnboundedReceiver<Command>,
     when_idle: WhenIdle,
@@ -287,7 +288,7 @@ async fn serve(
                 heard = true;
                 is_between_messages.store(true, Relaxed);
                 if let Message::Text(text) = message?.ok()?
-                    && deliver(&mut waiters, &time, text.into())? == PING_ID
+                    && deliver(&mut waiters, &time, &elsewhere, text.into())? == PING_ID
                     && let Some(at) = pinged_at.take()
                 {
                     for proofs in waiters.values().filter_map(|waiter| waiter.proofs.as_ref()) {
@@ -332,11 +333,17 @@ fn every(period: Duration) -> Interval {
 }
 
 /// Returns the frame's id, or `None` if it is not a node's.
-fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<u64> {
-    let AnswerFrame { id, version, time: told, error, edits } =
+fn deliver(
+    waiters: &mut HashMap<u64, Waiter>,
+    time: &ClusterTime,
+    elsewhere: &Elsewhere,
+    body: Bytes,
+) -> Option<u64> {
+    let AnswerFrame { id, version, time: told, error, edits, elsewhere: named } =
         serde_json::from_slice(&body).ok()?;
     (id == PING_ID || version.is_some() || error.is_some()).then_some(())?;
     told.inspect(|&it| time.hear(it));
+    elsewhere.hear(named.as_deref());
     if error.as_ref().is_some_and(|problem| problem.status == Problem::STALE_STAMP)
         && let Ok(StaleFrame { error }) = serde_json::from_slice(&body)
     {
@@ -371,6 +378,7 @@ struct AnswerFrame {
     time: Option<u64>,
     error: Option<Problem>,
     edits: Option<IgnoredAny>,
+    elsewhere: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -1,6 +1,7 @@
 //! Retries, keys and failover.
 
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use roost_client::{Client, Error, Method, Outcome, Placement, Protocol};
@@ -73,6 +74,26 @@ async fn a_call_goes_to_the_neighbour_that_a_busy_gateway_names_if_the_client_kn
     client.object("log", "l").call::<()>("append", &()).await.unwrap();
     assert_eq!([&full, &next, &stranger].map(|it| it.writes().len()), [2, 0, 0]);
     assert_eq!(calm.writes(), full.writes()[..1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_leave_a_limping_gateway_for_a_neighbour_that_the_client_knows_until_it_is_well() {
+    static NAMING: OnceLock<[(&str, &str); 2]> = OnceLock::new();
+    drive_the_clock();
+    let start = || Gateway::start(vec![success(1)]);
+    let (next, calm, stranger) = tokio::join!(start(), start(), start());
+    let urls = format!("{} {}", stranger.url, calm.url).leak();
+    NAMING.set([("roost-time", "0"), ("roost-elsewhere", urls)]).unwrap();
+    let heads = |nth| &NAMING.get().unwrap()[..if nth < 4 { 2 } else { 1 }];
+    let slow = Gateway::with_heads(vec![success(1)], heads).await;
+    let client = Client::builder([&slow.url, &next.url, &calm.url]).build().unwrap();
+    while slow.writes().len() < 2 {
+        write(&client).await;
+        tokio::time::sleep(Duration::from_millis(400)).await;
+    }
+    assert!(slow.requests.lock().unwrap().len() > 5, "it returned while its probes were sent on");
+    assert_eq!([&next, &stranger].map(|it| it.writes().len()), [0, 0]);
+    assert!(!calm.writes().is_empty());
 }
 
 #[tokio::test]

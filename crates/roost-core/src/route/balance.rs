@@ -19,6 +19,7 @@ use roost_types::time::Instant;
 use roost_types::wire::{Address, BalanceReport, Message, Strain};
 use roost_types::{Context, Spreading};
 
+use super::lateness::Lateness;
 use crate::outbox::Outbox;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
@@ -46,6 +47,7 @@ const LEAST_GIVEN: f32 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Balance {
+    pub lateness: Lateness,
     /// What each shard has been brought since the last review.
     brought: Vec<(ShardId, u32)>,
     reviewed: Instant,
@@ -82,11 +84,13 @@ impl Balance {
         self.was_behind = true;
     }
 
-    /// Returns the neighbours that have lately said that they are calm.
-    pub fn on_door_full(&mut self, now: Instant) -> Vec<NodeId> {
+    pub fn on_door_full(&mut self, now: Instant) {
         self.door_full_at = Some(now);
-        let reports = self.neighbours.values().map(|it| it.0);
-        reports.filter(|it| it.strain == Strain::Calm).map(|it| it.node).collect()
+    }
+
+    /// Of the neighbours that have lately said that they are.
+    pub fn calm(&self) -> impl Iterator<Item = BalanceReport> {
+        self.neighbours.values().map(|it| it.0).filter(|it| it.strain == Strain::Calm)
     }
 
     pub fn on_report(&mut self, cx: &Context, report: BalanceReport) {
@@ -98,9 +102,11 @@ impl Balance {
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
         let now = cx.now.instant;
         self.smooth(load);
+        self.lateness.on_stalls(load.stalls);
         if now - self.reviewed < REVIEW_EVERY {
             return;
         }
+        self.review_lateness(cx, out);
         if self.offered.take_if(|&mut shard| !shards.leads(shard)).is_some() {
             cx.counters.shards_spread += 1;
             (self.filled_by, self.strained) = (Some((self.total(), now)), None);
@@ -111,8 +117,7 @@ impl Balance {
         let is_busy = |needed: f32| needed * self.slowdown() >= BUSY;
         let strain = match self.was_behind && is_busy(load.needed) {
             true => Strain::Behind,
-            // Withheld time makes each round longer, and an input likelier to meet one.
-            false if self.wait * self.slowdown().powi(2) >= 1.0 => Strain::Slow,
+            false if self.wait >= 1.0 => Strain::Slow,
             false if is_busy(self.needed) => Strain::Busy,
             false => Strain::Calm,
         };
@@ -123,11 +128,23 @@ impl Balance {
         let must_act = self.strained.is_some_and(|since| now - since >= patience);
         let takers = if must_act { self.takers() } else { Vec::new() };
         self.offered = takers.first().map(|&(shard, _)| shard);
-        cx.spreading = Spreading { takers, barred: self.barred() };
-        // Giving a shard away would not empty its door, but neighbours must send it no client, and say
-        // whether they can take its own.
+        cx.spreading =
+            Spreading { takers, barred: self.barred(), is_slow: self.lateness.is_slow() };
+        // Giving one shard away would cure neither a full door nor a limp, but neighbours must send it
+        // no client, and say whether they can take its own.
         let is_door_full = self.door_full_at.is_some_and(|at| now - at < REPORT_LASTS);
-        self.report(cx, out, shards, if is_door_full { strain.max(Strain::Slow) } else { strain });
+        let asks = is_door_full || shards.limps() || self.lateness.is_in_question();
+        self.report(cx, out, shards, if asks { strain.max(Strain::Slow) } else { strain });
+    }
+
+    fn review_lateness(&mut self, cx: &Context, out: &mut Outbox) {
+        let can_be_relieved = self.calm().next().is_some();
+        let report = self.lateness.review(cx, cx.now.instant - self.reviewed, can_be_relieved);
+        for node in nearby(cx).filter(|&it| self.lateness.should_tell(it)) {
+            if cx.map.wire_8_in_force() {
+                out.post(Address::Node(node), Message::Lateness(report));
+            }
+        }
     }
 
     fn smooth(&mut self, load: Load) {
@@ -163,8 +180,6 @@ impl Balance {
     /// Of the shards that some neighbour could take, the one that evens the two out best.
     fn takers(&self) -> Vec<(ShardId, NodeId)> {
         let total = self.total();
-        let reports =
-            || self.neighbours.values().map(|it| it.0).filter(|it| it.strain == Strain::Calm);
         let fits = |report: BalanceReport, work: f32| {
             work > LEAST_SHARE * total
                 && report.work as f32 + work <= CLEARLY_LESS * total
@@ -172,12 +187,12 @@ impl Balance {
         };
         let peaks = self.work.iter().flat_map(|(&shard, &work)| {
             let peak = move |it: BalanceReport| (it.work as f32 + work).max(total - work);
-            reports().filter(move |&it| fits(it, work)).map(move |it| (peak(it), shard, work))
+            self.calm().filter(move |&it| fits(it, work)).map(move |it| (peak(it), shard, work))
         });
         let Some((_, shard, work)) = peaks.min_by(|a, b| a.0.total_cmp(&b.0)) else {
             return Vec::new();
         };
-        reports().filter(|&it| fits(it, work)).map(|it| (shard, it.node)).collect()
+        self.calm().filter(|&it| fits(it, work)).map(|it| (shard, it.node)).collect()
     }
 
     fn barred(&self) -> Vec<(ShardId, NodeId)> {
@@ -199,8 +214,7 @@ impl Balance {
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });
         let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
-        let nearby = map.neighbourhood(here).flat_map(|site| &map.site(site).nodes);
-        for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
+        for node in nearby(cx) {
             let is_asking = |(it, _): &(BalanceReport, _)| it.strain >= Strain::Slow;
             if strain >= Strain::Slow
                 || room.is_some()
@@ -210,6 +224,11 @@ impl Balance {
             }
         }
     }
+}
+
+fn nearby(cx: &Context) -> impl Iterator<Item = NodeId> {
+    let nodes = cx.map.neighbourhood(cx.site()).flat_map(|site| &cx.map.site(site).nodes).copied();
+    nodes.filter(|&it| it != cx.me && cx.map.node(it).state != NodeState::Gone)
 }
 
 fn has_room(report: BalanceReport, work: f32) -> bool {

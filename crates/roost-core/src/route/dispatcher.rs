@@ -156,8 +156,15 @@ impl Dispatcher {
             self.send_lookup(cx, to, lookup);
         }
         let now = cx.now.instant;
-        if self.drain_state == DrainState::Draining && shards.leads_nothing() {
-            self.announce_drain(cx, shards);
+        self.balance.lateness.tick(now);
+        let stands_aside = || shards.limps() && shards.leads_nothing();
+        match self.drain_state {
+            DrainState::Draining if shards.leads_nothing() => {
+                self.announce(cx, shards, DrainState::Announced { at: now, last_needed: now });
+            }
+            DrainState::Serving if stands_aside() => self.announce(cx, shards, DrainState::Limping),
+            DrainState::Limping if !stands_aside() => self.undrain(),
+            _ => {}
         }
         let is_over = |held: &mut HeldEnvelope| shards.leads(held.shard) || held.until <= now;
         for HeldEnvelope { shard, envelope, .. } in self.held.extract_if(.., is_over) {
@@ -171,7 +178,9 @@ impl Dispatcher {
 
     pub fn wake_at(&self) -> Option<Instant> {
         let held = self.held.iter().map(|held| held.until);
-        held.chain(self.links.wake_at()).chain(self.leaders.wake_at()).min()
+        let timers =
+            [self.links.wake_at(), self.leaders.wake_at(), self.balance.lateness.wake_at()];
+        held.chain(timers.into_iter().flatten()).min()
     }
 
     pub fn validate(&self) {
@@ -266,9 +275,9 @@ impl Dispatcher {
         self.links.set_leaving(false);
     }
 
-    fn announce_drain(&mut self, cx: &Context, shards: &Shards) {
-        self.drain_state =
-            DrainState::Announced { at: cx.now.instant, last_needed: cx.now.instant };
+    /// Tells its peers to avoid this node, and who leads instead.
+    fn announce(&mut self, cx: &Context, shards: &Shards, state: DrainState) {
+        self.drain_state = state;
         let successor =
             |shard| Some(LeaderLookup::Leads { shard, leader: shards.leader_hint(shard)? });
         let successors: Vec<_> = shards.readable().filter_map(successor).collect();

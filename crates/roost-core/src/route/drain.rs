@@ -1,7 +1,7 @@
 //! When a drained node may stop without losing what others send through it.
 //!
 //! Once it leads nothing, it tells its peers who leads instead and that they should avoid it. It
-//! goes on passing messages along until none has needed that for a while.
+//! goes on passing messages along until none has needed that for a while. A node that limps says the same.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ const LONGEST: Duration = Duration::from_secs(2);
 pub(super) enum DrainState {
     #[default]
     Serving,
+    /// It has told its peers to avoid it, but only until it is well or must lead again.
+    Limping,
     /// Waits for its shards to be handed over.
     Draining,
     Announced {

@@ -11,7 +11,7 @@
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
 //!   once.
-//! - The `balance` has a full node hand shards to its neighbours.
+//! - The `balance` has a full node hand shards to its neighbours, and `lateness` finds a slow one.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
 mod balance;
@@ -23,6 +23,7 @@ mod drain;
 mod gateway;
 mod held;
 mod lanes;
+mod lateness;
 mod leaders;
 mod locations;
 mod pending;
@@ -43,7 +44,7 @@ use roost_types::time::Instant;
 use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::{CommitNews, Condition, ShardMessage};
 use roost_types::wire::residents::DirectoryMessage;
-use roost_types::wire::{Address, BalanceReport, Message, PeerMessage};
+use roost_types::wire::{Address, BalanceReport, LatenessReport, Message, PeerMessage};
 
 use crate::io::ClientId;
 use crate::outbox::Outbox;
@@ -58,7 +59,11 @@ pub struct Router {
     dispatcher: Dispatcher,
     /// The shards for which a search or an inquiry has just found another leader.
     newly_led: Vec<ShardId>,
+    elsewhere: Vec<NodeId>,
 }
+
+/// A limping node's clients are spread over this many neighbours, so that they fill none.
+const MOST_NAMED: usize = 3;
 
 impl Router {
     pub fn new(cx: &mut Context) -> Self {
@@ -67,6 +72,7 @@ impl Router {
             commit_gate: CommitGate::default(),
             dispatcher: Dispatcher::new(cx),
             newly_led: Vec::new(),
+            elsewhere: Vec::new(),
         }
     }
 
@@ -104,17 +110,36 @@ impl Router {
 
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
         self.dispatcher.balance.on_load(cx, out, shards, load);
+        self.elsewhere = if shards.limps() { self.calm_neighbours(cx) } else { Vec::new() };
+        self.elsewhere.sort_by_key(|&node| cx.map.rtt(cx.site(), cx.map.node(node).site));
+        self.elsewhere.truncate(MOST_NAMED);
+    }
+
+    /// While this node limps, its nearest calm neighbours.
+    pub fn elsewhere(&self) -> &[NodeId] {
+        &self.elsewhere
     }
 
     /// Returns the calm neighbours.
     pub fn on_door_full(&mut self, cx: &Context) -> Vec<NodeId> {
-        let mut calm = self.dispatcher.balance.on_door_full(cx.now.instant);
+        self.dispatcher.balance.on_door_full(cx.now.instant);
+        self.calm_neighbours(cx)
+    }
+
+    fn calm_neighbours(&mut self, cx: &Context) -> Vec<NodeId> {
+        let mut calm = Vec::from_iter(self.dispatcher.balance.calm().map(|it| it.node));
         calm.retain(|&node| self.dispatcher.is_responsive(cx, node));
         calm
     }
 
     pub fn on_balance(&mut self, cx: &Context, report: BalanceReport) {
         self.dispatcher.balance.on_report(cx, report);
+    }
+
+    pub fn on_lateness(&mut self, cx: &Context, report: LatenessReport) {
+        if cx.map.has_node(report.node) {
+            self.dispatcher.balance.lateness.on_report(cx.now.instant, report);
+        }
     }
 
     pub fn on_provisional(
@@ -189,7 +214,7 @@ impl Router {
 
     /// Once this node leads nothing, steers the cluster's messages away from it.
     pub fn drain(&mut self) {
-        if self.dispatcher.drain_state == DrainState::Serving {
+        if matches!(self.dispatcher.drain_state, DrainState::Serving | DrainState::Limping) {
             self.dispatcher.drain_state = DrainState::Draining;
         }
     }
@@ -199,7 +224,7 @@ impl Router {
         self.dispatcher.undrain();
     }
 
-    /// Whether the peer is silent, drained or fenced.
+    /// Whether the peer is silent, drained, limping or fenced.
     pub fn is_out(&mut self, cx: &Context, peer: NodeId) -> bool {
         self.dispatcher.is_dead(cx, peer)
     }

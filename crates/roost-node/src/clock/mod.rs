@@ -96,6 +96,11 @@ pub fn thread_time() -> Duration {
     Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
 }
 
+/// The processor time that all threads have used.
+pub fn process_time() -> Duration {
+    Duration::from_nanos(nanos(ClockId::ProcessCPUTime))
+}
+
 fn nanos(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64

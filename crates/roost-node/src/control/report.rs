@@ -95,7 +95,7 @@ impl NodeReport {
                 app_troubles,
                 app_lacks,
                 blocks: Some(node.exec.blocks.list()),
-                healthy: shards.healthy(cx) && build.is_admitted(),
+                healthy: shards.healthy(cx) && build.is_admitted() && node.exec.has_had_its_apps(),
                 serving: shards.anchored_serve(cx),
                 drained,
                 has_handed_over,

@@ -17,9 +17,11 @@ const REVIEW_AT_LEAST_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct LoadMeter {
+    cores: u32,
     reviewed: Instant,
-    /// The thread's processor time by then.
+    /// The thread's processor time by then, and the process's.
     had_run: Duration,
+    all_had_run: Duration,
     /// Since then.
     rounds: u32,
     /// Requests and turns since the node started: by now, and by the last review.
@@ -28,6 +30,10 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
+    pub fn new(cores: usize) -> Self {
+        Self { cores: cores as u32, ..Self::default() }
+    }
+
     /// `calls` is the number of requests and turns since the node started.
     pub fn count_round(&mut self, calls: u64) {
         self.calls = calls;
@@ -55,8 +61,10 @@ impl LoadMeter {
         metrics.driver_micros.add(ran.as_micros() as u64);
         let (busiest_runner, mean_shard_thread) = shards.take_efforts();
         metrics.shard_thread_micros.add(busiest_runner.time.as_micros() as u64);
-        let (driver, withheld) = (Effort { time: ran, rounds }, hold_ups.take_withheld());
-        metrics.driver_withheld_micros.add(withheld.as_micros() as u64);
-        Some(Efforts { span, driver, mean_shard_thread, withheld, calls }.into())
+        let (driver, stalls) = (Effort { time: ran, rounds }, hold_ups.take_stalls());
+        metrics.driver_withheld_micros.add(stalls.withheld.as_micros() as u64);
+        let all_had_run = std::mem::replace(&mut self.all_had_run, clock::process_time());
+        let mean_core = self.all_had_run.saturating_sub(all_had_run) / self.cores;
+        Some(Efforts { span, driver, mean_shard_thread, stalls, mean_core, calls }.into())
     }
 }

@@ -91,11 +91,11 @@ impl Driver {
             shards: ShardThreads::start(&node.exec, runners)?,
             keeper: KeeperThread::start(&node)?,
             links: Links::new(node.net.clone())?,
+            load: LoadMeter::new(node.folder().settings.threads.cores()),
             node,
             disks: disks.join_event_loop(),
             clock_file,
             alarm: Alarm::new()?,
-            load: LoadMeter::default(),
             hold_ups: HoldUps::default(),
             clients: HashMap::default(),
             answers: Answers::default(),
@@ -260,6 +260,7 @@ impl Driver {
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
         self.node.clients.time.follow(core.context());
+        self.node.clients.elsewhere.follow(core.elsewhere(), self.node.folder());
         let watches = &self.node.exec.watch_mailbox;
         for output in self.outputs.drain(..) {
             trace::on_output(&output);

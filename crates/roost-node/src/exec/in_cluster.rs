@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use http::Method;
 use roost_config::TenantApp;
@@ -17,7 +18,7 @@ use roost_sdk::shape::Gaps;
 
 use crate::exec::Exec;
 use crate::exec::build::GapsRevision;
-use crate::exec::releases::Running;
+use crate::exec::releases::{LoadFailure, Running};
 
 thread_local! {
     /// Spares each handler a lock and two reference counts that all threads would write. A process has one node.
@@ -93,6 +94,18 @@ impl Exec {
     pub fn lacks_deploy(&self, tenant: &str) -> bool {
         let heard = self.folder().glance().apps.get(tenant).map(|it| it.deploy);
         heard.is_some_and(|it| it > self.releases.deploy_of(tenant))
+    }
+
+    /// Whether, at some time since it started, the node has had every tenant's app that can be loaded.
+    /// A later deploy is one tenant's affair. Ask only once it is in touch, and so knows of them all.
+    pub fn has_had_its_apps(&self) -> bool {
+        let (releases, config) = (&self.releases, self.folder().config());
+        let is_unusable =
+            |tenant| matches!(releases.failures.lock().get(tenant), Some(LoadFailure::Unusable(_)));
+        if config.apps.keys().all(|it| !self.lacks_deploy(it) || is_unusable(it)) {
+            releases.were_all_loaded.store(true, Relaxed);
+        }
+        releases.were_all_loaded.load(Relaxed)
     }
 
     /// Whether a compiled-in route would answer only because the node has none of the tenant's app yet.

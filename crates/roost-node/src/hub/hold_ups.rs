@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_core::HoldUp;
+use roost_core::placement::Stalls;
 use roost_core::time::Instant;
 
 use crate::clock;
@@ -12,7 +13,7 @@ use crate::hub::trace;
 pub struct HoldUps {
     /// When the last round ended, and the processor time of its thread by then.
     last: Option<(Instant, Duration)>,
-    withheld: Duration,
+    stalls: Stalls,
 }
 
 impl HoldUps {
@@ -25,12 +26,12 @@ impl HoldUps {
         let worked = ran.saturating_sub(had_run).min(now - ended);
         let held_up = (now - due.max(ended)).saturating_sub(worked);
         trace::on_round(worked, held_up);
-        self.withheld += held_up;
+        self.stalls.count_round(HoldUp { worked, stalled: held_up });
         HoldUp::of(worked, held_up)
     }
 
     /// The time that the thread was not given since the last call, however short each wait was.
-    pub fn take_withheld(&mut self) -> Duration {
-        std::mem::take(&mut self.withheld)
+    pub fn take_stalls(&mut self) -> Stalls {
+        std::mem::take(&mut self.stalls)
     }
 }

@@ -58,6 +58,7 @@ names! {
     Expect "expect",
     Expires "expires",
     ExposeHeaders "access-control-expose-headers",
+    Elsewhere "roost-elsewhere",
     FetchDest "sec-fetch-dest",
     FetchSite "sec-fetch-site",
     ForwardedFor "x-forwarded-for",

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use challenge::Challenge;
 pub use cost::write_time;
-pub use effort::{Effort, Efforts, Load};
+pub use effort::{Effort, Efforts, Load, Stalls};
 use heat::HeatMeter;
 pub use heat::{HotSpot, HotSpots};
 pub use hysteresis::Hysteresis;

@@ -192,7 +192,8 @@ impl Peers {
 
         let verdicts = self.peers.values().filter_map(|peer| peer.verdict);
         let verdicts = verdicts.filter(|&(_, at)| is_recent(at)).map(|(limps, _)| limps);
-        let limps = holds_up_writes || is_majority(verdicts) && !cx.is_overworked();
+        let limps =
+            holds_up_writes || cx.spreading.is_slow || is_majority(verdicts) && !cx.is_overworked();
         let was_limping = std::mem::replace(&mut self.is_limping, limps);
         match (was_limping, self.is_limping) {
             (false, true) => tracing::warn!("this node limps, and hands over the shards it leads"),
@@ -212,8 +213,8 @@ impl Peers {
         self.peers.get(&node).is_some_and(is_watched) && !cx.must_spare_network()
     }
 
-    /// Whether its checkpoints hold up writes, or most of its leaders say that it limps and its own
-    /// work does not explain that.
+    /// Whether its machine is slow, its checkpoints hold up writes, or most of its leaders say that it
+    /// limps and its own work does not explain that.
     pub fn is_limping(&self) -> bool {
         self.is_limping
     }

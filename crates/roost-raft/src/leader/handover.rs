@@ -16,6 +16,7 @@ use crate::host::Host;
 use crate::log::PersistentState;
 use crate::member::Member;
 use crate::replication::Followers;
+use crate::roster;
 use crate::timing::SILENCE;
 
 /// How long a successor must have been eligible. It doubles with each handover that follows another.
@@ -106,7 +107,12 @@ impl Handover {
                 |&&node: &&NodeId| followers.get(node).is_some_and(|it| it.able_since.is_some());
             next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
         } else if host.is_poor_leader() || host.is_out_of_room() {
-            next_eligible().filter(|_| backoff.allows_urgent(now))
+            let is_near = |&node: &NodeId| {
+                roster::site(&cx.map, node).is_some_and(|site| cx.map.is_nearby(cx.site(), site))
+            };
+            let near =
+                backoff.next_of(now, order.iter().filter(|it| is_eligible(it) && is_near(it)));
+            near.or_else(next_eligible).filter(|_| backoff.allows_urgent(now))
         } else if let Some(&taker) = order.iter().find(|it| should_take(it) && is_eligible(it)) {
             backoff.allows_urgent(now).then_some(taker)
         } else if let Some(best) =

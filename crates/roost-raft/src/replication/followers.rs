@@ -20,6 +20,10 @@ use crate::log::{Log, PersistentState};
 /// a follower that has long been silent. Beyond it that needs a copy.
 const KEPT_SHARE: usize = 8;
 
+/// Added to the latency of one that limps, which is quick between its stalls. So it comes after every
+/// other near follower, and before the far ones.
+const LIMP_PENALTY: Duration = Duration::from_millis(10);
+
 /// Followers that make a quorum with their leader, the faster first.
 pub type Pair = [NodeId; QUORUM - 1];
 
@@ -185,8 +189,11 @@ impl Followers {
         let able = self
             .iter()
             .filter(|it| voters.contains(&it.node) && it.keeps_up(now, log) && !it.draining);
-        let mut ranked: SmallVec<_> =
-            able.map(|it| (peers.latency(cx, it.node).max(it.waited(now)), it.node)).collect();
+        let latency = |it: &FollowerProgress| {
+            let penalty = if it.limping { LIMP_PENALTY } else { Duration::ZERO };
+            (peers.latency(cx, it.node) + penalty).max(it.waited(now))
+        };
+        let mut ranked: SmallVec<_> = able.map(|it| (latency(it), it.node)).collect();
         ranked.sort_unstable();
         ranked
     }

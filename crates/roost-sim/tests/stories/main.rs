@@ -101,6 +101,7 @@ mod shortcuts;
 mod shown_times;
 mod siblings;
 mod slow_disks;
+mod slow_machines;
 mod slow_sites;
 mod slowed_writers;
 mod snapshots;

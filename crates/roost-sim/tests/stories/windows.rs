@@ -460,10 +460,8 @@ fn a_starved_follower_gets_no_call_refused() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_starved_node_gives_its_only_busy_shard_to_an_idle_neighbour() {
-    let refused = refusals_of_a_hot_object_beside_starved("nyc1");
-    assert!(refused == 0, "KNOWN BUG: it keeps the shard, and {refused} calls were refused");
+fn a_starved_node_gives_its_only_busy_shard_to_an_idle_neighbour() {
+    assert_eq!(refusals_of_a_hot_object_beside_starved("nyc1"), 0);
 }
 
 #[test]

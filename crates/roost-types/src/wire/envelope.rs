@@ -85,6 +85,7 @@ impl Envelope {
                         | Message::HotSpots(_)
                         | Message::Behind(..)
                         | Message::Balance(_)
+                        | Message::Lateness(_)
                 )
             }
             Content::Lookup(_) => false,

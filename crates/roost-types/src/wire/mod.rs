@@ -119,6 +119,8 @@ pub enum Message {
     Broadcast(Box<broadcast::Broadcast>),
     /// To the other nodes of the sender's site, while it has any. From wire version 8 on.
     HotSpots(Vec<HotSpot>),
+    /// From wire version 8 on.
+    Lateness(LatenessReport),
 }
 
 impl Message {
@@ -135,6 +137,7 @@ impl Message {
             | Self::Link(_)
             | Self::Behind(..)
             | Self::Balance(_)
+            | Self::Lateness(_)
             | Self::Broadcast(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) | Self::Stamped(_, message) => message.priority(),
@@ -180,6 +183,19 @@ pub struct HotSpot {
     pub shard: ShardId,
     /// That share.
     pub heat: f32,
+}
+
+/// Between nearby nodes, while the rounds of one of them are late.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LatenessReport {
+    pub node: NodeId,
+    /// What stalls have lately added to an input's wait, at worst.
+    pub wait: Duration,
+    /// Its stalls, as a share of its work.
+    pub starved_percent: u32,
+    /// It wants reports in return.
+    pub is_in_question: bool,
+    pub is_slow: bool,
 }
 
 /// Between nearby nodes, while one of them is strained or has given shards away.

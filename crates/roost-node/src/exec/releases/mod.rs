@@ -13,7 +13,7 @@ mod serving;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -43,6 +43,8 @@ pub(crate) struct Releases {
     /// By tenant: why a release that it runs could not be loaded.
     pub failures: Mutex<BTreeMap<String, LoadFailure>>,
     pub loader: Loader,
+    /// At some time since the node started.
+    pub were_all_loaded: AtomicBool,
 }
 
 /// What a node runs of one tenant's app.
@@ -67,15 +69,25 @@ impl Releases {
     /// Loads the releases in use whose files the folder has. So a node that has only restarted never
     /// leads a shard without them.
     pub fn open(folder: &NodeFolder, compiled: App) -> Self {
-        let (serving, latest, revision, has_switched, tenants, failures) = Default::default();
+        let (serving, latest, revision, has_switched, tenants, failures, were_all_loaded) =
+            Default::default();
         let (loader, config) = (Loader::of(folder), folder.config());
         for (tenant, app) in &config.apps {
             if let Err(why) = app.running().try_for_each(|it| loader.load_local(it).map(drop)) {
                 tracing::info!(tenant, %why, "an app waits until peers have sent it");
             }
         }
-        let releases =
-            Self { compiled, serving, latest, revision, has_switched, tenants, failures, loader };
+        let releases = Self {
+            compiled,
+            serving,
+            latest,
+            revision,
+            has_switched,
+            tenants,
+            failures,
+            loader,
+            were_all_loaded,
+        };
         releases.switch(&config);
         releases
     }

@@ -4,6 +4,7 @@
 pub mod admission;
 pub mod call_log;
 pub mod connections;
+mod elsewhere;
 mod gate;
 mod hoards;
 mod in_flight;
@@ -21,6 +22,7 @@ pub use in_flight::{InFlight, Slot};
 pub use memory::{Account, Charge, Memory, SMALL_BODY_BYTES};
 use roost_config::NodeFolder;
 
+use self::elsewhere::Elsewhere;
 use self::gate::Gate;
 use self::time::CoreTime;
 use crate::hub::budget::Budget;
@@ -34,6 +36,7 @@ pub struct Clients {
     pub connections: Connections,
     pub gate: Gate,
     pub time: CoreTime,
+    pub elsewhere: Elsewhere,
     /// Calls that wait for their answer.
     pub calls: InFlight,
     pub admission: admission::Admission,
@@ -55,6 +58,7 @@ impl Clients {
             connections: Connections::new(limits.connections),
             gate: Gate::default(),
             time: CoreTime::default(),
+            elsewhere: Elsewhere::default(),
             calls: InFlight::new(MAX_CALLS),
             admission: admission::Admission::default(),
             log: call_log::CallLog::default(),

@@ -1,5 +1,5 @@
 //! `/healthz`: 200 while the node's build is admitted, the node is confirmed and caught up in all its
-//! shards, and they can commit.
+//! shards, they can commit, and it has loaded the tenants' apps.
 //!
 //! `/readyz`: 200 while a load balancer should send the node clients.
 
@@ -13,8 +13,8 @@ pub fn check(node: &Front) -> Result<(), Problem> {
     if !node.exec.build.is_admitted() {
         return Err(call::build_pending());
     }
-    let core = node.core.lock();
-    core.shards().check_health(core.context()).map_err(as_problem)
+    node.with_node(|core| core.shards().check_health(core.context())).map_err(as_problem)?;
+    check_apps(node)
 }
 
 pub fn check_ready(node: &Front) -> Result<(), Problem> {
@@ -27,8 +27,16 @@ pub fn check_ready(node: &Front) -> Result<(), Problem> {
     if !node.net.is_informed() {
         return Err(Problem::new(503, "not_confirmed", "this node cannot judge tokens yet"));
     }
-    let core = node.core.lock();
-    core.shards().check_contact(core.context()).map_err(as_problem)
+    if node.clients.elsewhere.is_named() {
+        return Err(Problem::new(503, "limping", "this node is slow, and a neighbour is well"));
+    }
+    node.with_node(|core| core.shards().check_contact(core.context())).map_err(as_problem)?;
+    check_apps(node)
+}
+
+fn check_apps(node: &Front) -> Result<(), Problem> {
+    let pending = || Problem::new(503, "build_pending", "this node has yet to load an app");
+    node.exec.has_had_its_apps().then_some(()).ok_or_else(pending)
 }
 
 fn as_problem(why: Unhealthy) -> Problem {

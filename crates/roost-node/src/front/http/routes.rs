@@ -206,6 +206,8 @@ pub fn respond(
             exchange.node.metrics.count_response(response.status.as_u16());
         }
         stamps::tell_time(&exchange.node, &mut response);
+        let name = |urls: &str| response.headers.set_changing(Name::Elsewhere, urls);
+        exchange.node.clients.elsewhere.tell(name);
         // A client that has had one echo expects them from every node behind that address.
         if let Some(echo) = echo.filter(|_| exchange.node.folder().glance().map.wire_8_in_force()) {
             echo.add_to(&mut response);

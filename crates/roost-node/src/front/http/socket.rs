@@ -448,6 +448,10 @@ fn answer_frame(node: &Front, id: u64, ended: Ended) -> Result<Bytes, Problem> {
         frame.extend_from_slice(b",\"time\":");
         frame.extend_from_slice(itoa::Buffer::new().format(time.0).as_bytes());
     }
+    node.clients.elsewhere.tell(|urls| {
+        frame.extend_from_slice(b",\"elsewhere\":");
+        serde_json::to_writer(&mut frame, urls).expect("it is a string");
+    });
     frame.push(b'}');
     Ok(frame.into())
 }

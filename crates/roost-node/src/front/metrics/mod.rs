@@ -111,7 +111,8 @@ fn backup(page: &mut Page, node: &Front) {
 
 fn shards(page: &mut Page, node: &Front) {
     let is_healthy = node.exec.build.is_admitted()
-        && node.with_node(|core| core.shards().healthy(core.context()));
+        && node.with_node(|core| core.shards().healthy(core.context()))
+        && node.exec.has_had_its_apps();
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
     let status = node.with_node(|core| core.shards().status(core.context()));
     let help = "1 while this node keeps others waiting so often that it is not to lead.";
