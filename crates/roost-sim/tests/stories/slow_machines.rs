@@ -142,7 +142,6 @@ fn one_with_no_near_members_keeps_its_shards() {
 fn a_node_that_was_replaced_in_all_its_shards_is_not_healthy_while_it_is_cut_off() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 2);
     let node = sim.node("nyc1");
-    let is_member = |sim: &Sim| sim.core(node).is_some_and(|it| it.shards().readable().count() > 0);
     let shards = |sim: &Sim| sim.core(node).map(|it| it.shards().status(it.context()).shards.len());
     sim.kill(node);
     sim.run_for(secs(30));
@@ -154,6 +153,6 @@ fn a_node_that_was_replaced_in_all_its_shards_is_not_healthy_while_it_is_cut_off
     assert!(core.shards().check_health(core.context()).is_err());
     assert!(core.shards().check_contact(core.context()).is_err());
     sim.mend_links();
-    sim.wait_until_healthy();
-    assert!(is_member(&sim));
+    let is_healthy = |sim: &Sim| sim.core(node).is_some_and(|it| it.shards().healthy(it.context()));
+    assert!(sim.run_until(secs(10), is_healthy));
 }
