@@ -26,7 +26,7 @@ groups:
         expr: avg_over_time(roost_limping[2m]) > 0.5
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} keeps pausing, restarting or losing its links; its own clients are slow" }
+        annotations: { summary: "{{ $labels.instance }} is starved of CPU, or keeps pausing, restarting or losing its links" }
 
       - alert: RoostEffectsOverloaded
         expr: roost_effects_overloaded > 0
