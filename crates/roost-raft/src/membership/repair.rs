@@ -8,12 +8,15 @@
 //! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
 //! learner that it has, and passes over nodes that keep failing or have little room. It moves to the nearest afterwards.
 //!
+//! A silent voter has time to restart, unless every commit waits for a distant one meanwhile and near
+//! spares could end that.
+//!
 //! A node whose time is far from the leader's counts as down, even if that leaves no spare.
 
 use roost_types::Context;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{LogIndex, NodeId, SiteId};
-use roost_types::wire::raft::Membership;
+use roost_types::wire::raft::{Membership, QUORUM};
 
 use crate::host::{Host, Observation, Reachability};
 use crate::log::PersistentState;
@@ -166,6 +169,9 @@ impl<'a> Repair<'a> {
         if current.voters.iter().any(|&voter| roster::site(&self.cx.map, voter).is_none()) {
             return RepairPlan::Wait; // Our map is older than the log.
         }
+        if let Some(plan) = self.towards_near_quorum(host) {
+            return plan;
+        }
         if !current.voters.iter().any(|&voter| self.has_failed(voter)) {
             return self.towards_nearest(host, Choice::Roomy);
         }
@@ -196,6 +202,42 @@ impl<'a> Repair<'a> {
             _ if may_return => RepairPlan::Wait,
             (_, nearest) => nearest,
         }
+    }
+
+    /// `None` unless too few near voters answer, and enough near spares do to take their places.
+    fn towards_near_quorum(&self, host: &mut Host<'_>) -> Option<RepairPlan> {
+        let (map, now, shard) = (&*self.cx.map, self.cx.now.instant, self.state.shard);
+        let Membership { voters, learner, .. } = &**self.state.log().membership();
+        let near = || map.neighbourhood(map.shard_site(shard));
+        let voter_in = |site| voters.iter().copied().find(|&it| map.node(it).site == site);
+        let is_silent =
+            |&node: &NodeId| self.followers.get(node).is_some_and(|it| it.is_silent(now));
+        let farthest_silent = near().filter_map(voter_in).filter(is_silent).last()?;
+        let running = near().filter_map(voter_in).filter(|it| !is_silent(it)).count();
+        if running >= QUORUM || map.is_wide(shard) {
+            return None;
+        }
+
+        let mut is_spare = |&node: &NodeId| {
+            !voters.contains(&node)
+                && roster::is_active(map, node)
+                && !host.peers.is_poor_spare(now, node)
+                && host.answers(now, node)
+                && !self.cx.clock.has_foreign_time(node)
+        };
+        let is_vacant = |&site: &SiteId| voter_in(site).is_none_or(|it| is_silent(&it));
+        let vacant = near().filter(is_vacant).filter(|&site| self.confinement.allows(site));
+        let spares_in =
+            |site| Vec::from_iter(map.site(site).nodes.iter().copied().filter(&mut is_spare));
+        let spares = Vec::from_iter(vacant.map(spares_in).filter(|it| !it.is_empty()));
+        if running + spares.len() < QUORUM {
+            return None;
+        }
+        // A copy that is under way to another node goes on, since it restores a lost one.
+        let incoming =
+            spares.concat().into_iter().find(|&it| learner.is_none_or(|learner| learner == it))?;
+        let outgoing = voter_in(map.node(incoming).site).unwrap_or(farthest_silent);
+        Some(RepairPlan::Swap { incoming, outgoing })
     }
 
     /// The failed voter whose place the node could take, if it may have one.

@@ -123,6 +123,57 @@ fn a_sibling_votes_only_once_it_has_the_rows_and_writes_are_then_near_again() {
 }
 
 #[test]
+fn writes_are_near_again_within_three_seconds_of_a_loss_that_leaves_three_near_sites() {
+    let losses: [fn(&mut Sim, NodeId); 2] = [Sim::kill, Sim::pause];
+    for (sites, lose) in [3, 4].into_iter().flat_map(|sites| losses.map(|lose| (sites, lose))) {
+        let mut metro = Metro::new(sites);
+        metro.sim.set_copy_limits(Limits::default());
+        metro.put_for(secs(1));
+        let [first, second, ..] = metro.members;
+        let lost = [second, first, sibling_of(&metro.sim, first)];
+        lost[..if sites == 3 { 1 } else { 3 }].iter().for_each(|&id| lose(&mut metro.sim, id));
+        metro.put_for(secs(3));
+        assert!(metro.put() < NEAR, "in a metro of {sites}");
+        metro.finish();
+    }
+}
+
+#[test]
+fn a_member_has_time_to_restart_if_no_spare_is_needed_for_a_near_quorum_or_would_make_one() {
+    for sites in [2, 4] {
+        let mut metro = Metro::new(sites);
+        metro.sim.kill(metro.members[1]);
+        assert!(!metro.put_until(secs(8), |sim| sim.total(|it| it.copies_begun) > 0));
+    }
+}
+
+/// Finishing checks that no answered write is lost, and that all members have the same rows.
+#[test]
+fn an_early_replacement_loses_nothing_whoever_fails_or_returns_at_any_step() {
+    let mut stages = Vec::new();
+    for (nth, delay) in (1100..2500).step_by(50).enumerate() {
+        let mut metro = Metro::new(4);
+        metro.sim.set_copy_limits(Limits::default());
+        metro.put_for(secs(1));
+        metro.lose_a_site_and_a_machine();
+        metro.put_for(ms(delay));
+        let (status, sibling) = (metro.status(), metro.sibling);
+        stages.push((status.members.len(), status.voters.concat().contains(&sibling)));
+        let leader = metro.sim.owner(&metro.register.key).unwrap();
+        match nth % 4 {
+            0 => metro.sim.restart(sibling),
+            1 => metro.sim.restart(leader),
+            2 => metro.sim.start(metro.members[1]),
+            _ => metro.sim.isolate(&[sibling]),
+        }
+        metro.put_for(secs(2));
+        metro.finish();
+    }
+    stages.dedup();
+    assert_eq!(stages, [(5, false), (6, false), (6, true), (5, true)], "they must span the change");
+}
+
+#[test]
 fn two_clean_restarts_beside_a_dead_site_need_no_operator_however_they_are_timed() {
     for gap in (400..1300).step_by(50) {
         let mut metro = Metro::new(4);
