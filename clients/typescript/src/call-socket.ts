@@ -132,7 +132,8 @@ export class CallSocket {
 function replyIn(frame: Record<string, unknown>): Success | Failure {
   const { error, time } = frame;
   const elsewhere = typeof frame.elsewhere === "string" ? frame.elsewhere : undefined;
-  if (isAnswer(frame)) return { body: frame, owner: frame.owner, time: time?.toString(), elsewhere };
+  if (isAnswer(frame))
+    return { body: frame, owner: frame.owner, time: time?.toString(), elsewhere };
   if (!isProblem(error)) throw new Error("a frame is not a node's");
   return {
     error: new RoostError(error),
