@@ -285,7 +285,9 @@ impl Peers {
 
     pub(super) fn reachability(&self, now: Instant, node: NodeId) -> Reachability {
         match self.peers.get(&node) {
-            Some(peer) if peer.answering.is_steady(now) => Reachability::Up,
+            Some(peer) if peer.answering.is_steady(now) && peer.missed.is_none() => {
+                Reachability::Up
+            }
             // One that keeps coming and going must not keep a repair undecided.
             Some(peer) if now - peer.pinged_since(now) >= 2 * PROBATION => Reachability::Down,
             _ => Reachability::Unknown,

@@ -234,6 +234,7 @@ impl<'a> Repair<'a> {
             return None;
         }
         // A copy that is under way to another node goes on, since it restores a lost one.
+        let learner = learner.filter(|it| !is_silent(it));
         let incoming =
             spares.concat().into_iter().find(|&it| learner.is_none_or(|learner| learner == it))?;
         let outgoing = voter_in(map.node(incoming).site).unwrap_or(farthest_silent);

@@ -151,7 +151,7 @@ fn a_member_has_time_to_restart_if_no_spare_is_needed_for_a_near_quorum_or_would
 #[test]
 fn an_early_replacement_loses_nothing_whoever_fails_or_returns_at_any_step() {
     let mut stages = Vec::new();
-    for (nth, delay) in (1300..3000).step_by(100).enumerate() {
+    for (nth, delay) in (1470..1770).step_by(15).enumerate() {
         let mut metro = Metro::new(4);
         metro.sim.set_copy_limits(Limits::default());
         metro.put_for(secs(1));
