@@ -19,7 +19,7 @@ use roost_types::time::Instant;
 use roost_types::wire::{Address, BalanceReport, Message, Strain};
 use roost_types::{Context, Spreading};
 
-use super::lateness::Lateness;
+use super::lateness::RoundLateness;
 use crate::outbox::Outbox;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
@@ -47,7 +47,7 @@ const LEAST_GIVEN: f32 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Balance {
-    pub lateness: Lateness,
+    pub lateness: RoundLateness,
     /// What each shard has been brought since the last review.
     brought: Vec<(ShardId, u32)>,
     reviewed: Instant,

@@ -37,7 +37,7 @@ const LONGEST_REST: Duration = Duration::from_secs(160);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct Lateness {
+pub(super) struct RoundLateness {
     /// Since the last review.
     open: Stalls,
     /// Of each review, with the time that it covers. Newest first.
@@ -52,7 +52,7 @@ pub(super) struct Lateness {
     ticked_at: Instant,
 }
 
-impl Lateness {
+impl RoundLateness {
     pub fn on_stalls(&mut self, stalls: Stalls) {
         self.open += stalls;
     }
