@@ -3,9 +3,10 @@
 //! A turn reads rows and returns what it would change. It touches nothing itself, so the host
 //! makes a turn atomic by keeping all of its changes or none.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -221,6 +222,17 @@ pub trait Rows: Send + Sync {
     #[doc(hidden)]
     fn note_time_read(&self) {}
 
+    /// Says that the turn fails since its migration did. One that is only too long fails as a missing method.
+    #[doc(hidden)]
+    fn note_unmigrated(&self) {}
+
+    /// If the turn is to run the next step of a long migration, and not its call. It then ends as
+    /// [`Ending::Postponed`] while there are more.
+    #[doc(hidden)]
+    fn paused_migration(&self) -> Option<&PausedMigration> {
+        None
+    }
+
     /// The first `limit` rows of the range, taken in `direction`.
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)>;
 
@@ -261,6 +273,21 @@ pub trait Rows: Send + Sync {
     /// See `Turn::restored_from`.
     fn restored_from(&self) -> Option<u64> {
         None
+    }
+}
+
+/// What a long migration keeps between two of its steps. Dropping it gives the migration up.
+#[derive(Default)]
+pub struct PausedMigration(Mutex<Option<Box<dyn Any + Send>>>);
+
+impl PausedMigration {
+    /// `None` before its first step.
+    pub fn take<T: Any>(&self) -> Option<T> {
+        Some(*self.0.lock().unwrap_or_else(PoisonError::into_inner).take()?.downcast().ok()?)
+    }
+
+    pub fn keep(&self, state: impl Any + Send) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(Box::new(state));
     }
 }
 

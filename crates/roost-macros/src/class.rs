@@ -67,7 +67,7 @@ pub fn expand(options: Options, mut block: ItemImpl) -> Result<TokenStream> {
                     schema: #schema,
                     fields: <#class as ::roost_sdk::State>::fields(),
                     expire_after: #expire_after,
-                    migrate: ::std::boxed::Box::new(|draft, from| {
+                    migrate: ::std::sync::Arc::new(|draft, from| {
                         #migrate
                         ::std::result::Result::Ok(())
                     }),

@@ -32,6 +32,7 @@ impl Owner<'_> {
             search.step(&mut self.tasks());
             self.state.old_asks = search;
         }
+        self.begin_waiting_conversions();
         self.migrations().review_lingering();
         self.send_newborns();
         self.advance_transfers();

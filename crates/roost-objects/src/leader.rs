@@ -24,8 +24,8 @@ use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
 use super::node_shared::NodeShared;
 use super::object::{
-    Agreement, Alarms, InstanceId, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
-    save_with,
+    Agreement, Alarms, Conversions, InstanceId, LastLeap, Life, LifespanSweep, Object, Objects,
+    RunQueue, save, save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, FirstWait, OldAskSearch, OldTimerSearch, TaskState, Tasks};
@@ -60,6 +60,7 @@ pub(super) struct LeaderState {
     pub stray_slots: StraySlots,
     pub tasks: TaskState,
     pub migrations: MigrationState,
+    pub conversions: Conversions,
     pub cuts: Cuts,
     /// Effects' results that wait for the next entry, or for a handover to fail. A later leader runs the effects again.
     pub results_in_handover: Vec<(EffectTicket, Result<Bytes, Failure>)>,
@@ -118,6 +119,7 @@ impl LeaderState {
             stray_slots: StraySlots::default(),
             tasks: TaskState::load(log, now.instant),
             migrations: MigrationState::load(log, now.instant),
+            conversions: Conversions::default(),
             cuts: Cuts::load(log, now.instant),
             results_in_handover: Vec::new(),
             last_wall: now.wall,
@@ -262,6 +264,7 @@ impl<'t> Owner<'t> {
         if txn.review_deploy() {
             state.alarms.rewind();
             state.tasks.review_all_failed();
+            state.conversions.on_deploy();
         }
         Self { txn, state, node }
     }
@@ -307,7 +310,9 @@ impl<'t> Owner<'t> {
         object.review_class(&mut self.txn);
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
         self.state.lifespans.inform(&mut object);
+        self.state.conversions.review(&mut object);
         let result = work(self, &mut object);
+        self.state.conversions.review(&mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());
             self.state.promised.on_departure(self.txn.outputs, self.txn.shard, &object.key);

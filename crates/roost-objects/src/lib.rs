@@ -27,6 +27,7 @@ mod background;
 pub mod backup;
 mod channel;
 pub mod confined;
+mod conversions;
 mod dedup;
 mod directory;
 mod forgotten;
@@ -82,7 +83,9 @@ pub use self::messages::{
 };
 use self::migration::publish_confinement;
 pub use self::node_shared::NodeShared;
-pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
+pub use self::object::{
+    Agreement, ConversionProgress, ConversionReport, Lifespans, RESERVATION_LIFETIME,
+};
 use self::object::{MAX_RUN_CALLS, RunQueue};
 pub use self::overdue::{first_due, has_overdue_work};
 pub use self::owner_turn::OwnerCall;
@@ -378,6 +381,10 @@ impl Owners {
 
     pub fn failed_work(&self) -> FailedCounts {
         self.states().map(|(_, state)| state.tasks.failed_work()).sum()
+    }
+
+    pub fn conversions(&self) -> Vec<ConversionReport> {
+        self.states().flat_map(|(_, state)| state.conversions.reports()).collect()
     }
 
     /// Those that have told askers of every ask that release 0.4.0 left there.

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_api::runtime::{Call, Caller, Claims, Direction, KeyRange, Release, Rows, Stride};
+use roost_api::runtime::{
+    Call, Caller, Claims, Direction, KeyRange, PausedMigration, Release, Rows, Stride,
+};
 use roost_storage::SpaceView;
 use roost_types::codec;
 use roost_types::ids::{ClusterId, Incarnation, ObjectKey, ShardId, Term, Version};
@@ -18,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::object::InstanceId;
 use super::requests::Serving;
-use super::rows::{FileId, RECEIPTS, RowsExt, RunRows, TenantRows, lives};
+use super::rows::{ConvertedRows, FileId, RECEIPTS, RowsExt, RunRows, TenantRows, lives};
 use super::tasks::{DueTask, Task};
 
 /// It is cloned only to end it while a handler still has it.
@@ -49,6 +51,15 @@ pub enum TurnCause {
     /// At least one. Several are a [run](crate::runs).
     Requests(Vec<Serving>),
     Task(Box<TaskCall>),
+    MigrationStep(Box<StepCall>),
+}
+
+#[derive(Clone)]
+pub struct StepCall {
+    pub object: ObjectKey,
+    pub call: Call,
+    pub caller: Caller,
+    pub paused: Arc<PausedMigration>,
 }
 
 #[derive(Clone)]
@@ -63,6 +74,7 @@ pub struct TaskCall {
 pub struct HandlerNotes {
     /// By the one that runs, or ran last.
     pub has_read_time: AtomicBool,
+    pub is_unmigrated: AtomicBool,
     /// Only in a run.
     pub written: Option<Mutex<RunRows>>,
 }
@@ -70,14 +82,20 @@ pub struct HandlerNotes {
 impl HandlerNotes {
     pub fn for_calls(calls: usize) -> Self {
         let written = (calls > 1).then(|| Mutex::new(RunRows::for_calls(calls)));
-        Self { has_read_time: AtomicBool::new(false), written }
+        Self {
+            has_read_time: AtomicBool::new(false),
+            is_unmigrated: AtomicBool::new(false),
+            written,
+        }
     }
 }
 
 impl Clone for HandlerNotes {
     /// No handler reads the clone.
     fn clone(&self) -> Self {
-        Self { has_read_time: self.has_read_time.load(Relaxed).into(), written: None }
+        let [has_read_time, is_unmigrated] =
+            [&self.has_read_time, &self.is_unmigrated].map(|it| it.load(Relaxed).into());
+        Self { has_read_time, is_unmigrated, written: None }
     }
 }
 
@@ -105,6 +123,7 @@ impl OwnerCall {
                 operation.call().expect("only a call takes a turn")
             }
             TurnCause::Task(task) => &task.call,
+            TurnCause::MigrationStep(step) => &step.call,
         }
     }
 
@@ -113,6 +132,7 @@ impl OwnerCall {
         match &self.turn.cause {
             TurnCause::Requests(calls) => calls[self.nth].caller(),
             TurnCause::Task(task) => &task.caller,
+            TurnCause::MigrationStep(step) => &step.caller,
         }
     }
 
@@ -120,7 +140,7 @@ impl OwnerCall {
     pub fn claims(&self) -> Option<&Claims> {
         match &self.turn.cause {
             TurnCause::Requests(calls) => calls[self.nth].delivery.request.claims.as_ref(),
-            TurnCause::Task(_) => None,
+            TurnCause::Task(_) | TurnCause::MigrationStep(_) => None,
         }
     }
 
@@ -129,11 +149,13 @@ impl OwnerCall {
         match &self.turn.cause {
             TurnCause::Requests(calls) => calls[self.nth].delivery.request.trace.as_deref(),
             TurnCause::Task(task) => task.due.lineage.trace.as_ref(),
+            TurnCause::MigrationStep(_) => None,
         }
     }
 
+    /// A migration's step counts too, since nobody would send it again.
     pub fn is_for_task(&self) -> bool {
-        matches!(self.turn.cause, TurnCause::Task(_))
+        !matches!(self.turn.cause, TurnCause::Requests(_))
     }
 
     /// Whether a client or a callback is to hear of its failure.
@@ -142,6 +164,7 @@ impl OwnerCall {
         match &self.turn.cause {
             TurnCause::Requests(_) => true,
             TurnCause::Task(task) => has_callback(&task.due.task),
+            TurnCause::MigrationStep(_) => false,
         }
     }
 
@@ -163,6 +186,7 @@ impl OwnerTurn {
         match &self.cause {
             TurnCause::Requests(calls) => &calls[0].delivery.request.object,
             TurnCause::Task(task) => &task.object,
+            TurnCause::MigrationStep(step) => &step.object,
         }
     }
 
@@ -178,6 +202,9 @@ impl OwnerTurn {
 /// Few turns ask where their rows come from, so that is found only then.
 impl Rows for OwnerTurn {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
+        if self.paused_migration().is_some() {
+            return ConvertedRows(self.tenant_rows()).get(key);
+        }
         let written = self.notes.written.as_ref().and_then(|written| written.lock().get(key));
         written.unwrap_or_else(|| self.tenant_rows().get(key))
     }
@@ -185,19 +212,31 @@ impl Rows for OwnerTurn {
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         match &self.notes.written {
             Some(written) => written.lock().scan(self.tenant_rows(), range, direction, limit),
+            None if self.paused_migration().is_some() => {
+                ConvertedRows(self.tenant_rows()).scan(range, direction, limit)
+            }
             None => self.tenant_rows().scan(range, direction, limit),
         }
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
-        match self.notes.written {
-            Some(_) => Stride::of(self.scan(range, Direction::Ascending, limit), limit),
-            None => self.tenant_rows().stride(range, limit),
+        match self.notes.written.is_some() || self.paused_migration().is_some() {
+            true => Stride::of(self.scan(range, Direction::Ascending, limit), limit),
+            false => self.tenant_rows().stride(range, limit),
         }
     }
 
     fn note_time_read(&self) {
         self.notes.has_read_time.store(true, Relaxed);
+    }
+
+    fn note_unmigrated(&self) {
+        self.notes.is_unmigrated.store(true, Relaxed);
+    }
+
+    #[inline]
+    fn paused_migration(&self) -> Option<&PausedMigration> {
+        if let TurnCause::MigrationStep(step) = &self.cause { Some(&step.paused) } else { None }
     }
 
     fn tenant(&self) -> &str {

@@ -166,7 +166,7 @@ impl Owner<'_> {
         }
         let call = request.operation.call()?;
         if !object.can_run() {
-            return Some(if object.header.importing {
+            return Some(if object.awaits_rows() {
                 Problem::Unavailable
             } else {
                 Problem::OldBuild

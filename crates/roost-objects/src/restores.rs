@@ -33,7 +33,10 @@ impl Owner<'_> {
     }
 
     pub fn continue_replacement(&mut self, object: &mut Object) {
-        move_staged_rows(&mut self.tasks(), object);
+        let moved = move_staged_rows(&mut self.tasks(), object);
+        if let Some(conversion) = &mut object.conversion {
+            conversion.rows += moved as u64;
+        }
         self.save(object, Patch::default());
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use roost_api::runtime::Changes;
+use roost_api::runtime::{Call, Caller, Changes};
 use roost_types::TurnResult;
 use roost_types::background::Job;
 use roost_types::bugs::Bug;
@@ -143,7 +143,7 @@ impl OwnerTicket {
     fn calls(&self) -> usize {
         match &self.current.turn.cause {
             TurnCause::Requests(calls) => calls.len(),
-            TurnCause::Task(_) => 1,
+            TurnCause::Task(_) | TurnCause::MigrationStep(_) => 1,
         }
     }
 }
@@ -155,6 +155,14 @@ fn ends_run(changes: &Changes, time: Timestamp) -> bool {
 }
 
 impl ReturnedTurn {
+    /// The call and its result, if it failed since its migration did. Such a call is in no run.
+    #[inline]
+    pub fn unmigrated(&mut self) -> Option<((Call, Caller), &mut TurnResult)> {
+        let last = self.last.as_mut().filter(|_| self.turn.notes.is_unmigrated.load(Relaxed))?;
+        let only = OwnerCall { turn: Arc::clone(&self.turn), nth: 0, version: last.version };
+        Some(((only.call().clone(), only.caller().clone()), &mut *last.result))
+    }
+
     /// The turn, and the ends of its first calls.
     pub fn parts(&mut self) -> (&mut OwnerTurn, impl Iterator<Item = EndedCall>) {
         let turn = Arc::get_mut(&mut self.turn).expect("it was made the owner's alone");
@@ -166,7 +174,7 @@ impl ReturnedTurn {
         self.runs_on.into_iter().for_each(|(_, verdict)| _ = verdict.set(false));
         let calls = match Arc::unwrap_or_clone(self.turn).cause {
             TurnCause::Requests(calls) => calls,
-            TurnCause::Task(_) => Vec::new(),
+            TurnCause::Task(_) | TurnCause::MigrationStep(_) => Vec::new(),
         };
         calls.into_iter().map(|serving| serving.delivery)
     }

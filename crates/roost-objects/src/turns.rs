@@ -84,6 +84,9 @@ impl Owner<'_> {
             self.continue_replacement(object);
             return None;
         }
+        if object.is_converting() {
+            return self.continue_conversion(object);
+        }
         if object.has_closed_or_reopened(wall) {
             self.tasks().end_closing(object);
         }
@@ -129,7 +132,7 @@ impl Owner<'_> {
     ) -> OwnerCall {
         let (passing_flow, calls) = match &cause {
             TurnCause::Requests(calls) => (calls[0].passing_flow(), calls.len()),
-            TurnCause::Task(_) => (None, 1),
+            TurnCause::Task(_) | TurnCause::MigrationStep(_) => (None, 1),
         };
         object.on_call_begun(passing_flow);
         let now = self.txn.cx.now;
@@ -170,15 +173,24 @@ impl Owner<'_> {
             return returned.into_deliveries().for_each(|delivery| self.admit(delivery));
         };
         let runs_on = returned.runs_on.take();
-        let (turn, mut ends) = returned.parts();
-        self.with(object, |owner, object| match &mut turn.cause {
-            TurnCause::Requests(calls) => {
-                let runs_on = runs_on.as_ref().map(|(version, verdict)| (*version, &**verdict));
-                owner.commit_run(object, calls, ends, (began, time), runs_on);
+        self.with(object, |owner, object| {
+            if let Some((call, result)) = returned.unmigrated() {
+                owner.on_unmigrated(object, call, result);
             }
-            TurnCause::Task(task) => {
-                let result = *ends.next().expect("a task's one call ends with its turn").result;
-                owner.commit_task(object, &task.due, (time, took), result);
+            let (turn, mut ends) = returned.parts();
+            match &mut turn.cause {
+                TurnCause::Requests(calls) => {
+                    let runs_on = runs_on.as_ref().map(|(version, verdict)| (*version, &**verdict));
+                    owner.commit_run(object, calls, ends, (began, time), runs_on);
+                }
+                TurnCause::Task(task) => {
+                    let result = *ends.next().expect("a task's one call ends with its turn").result;
+                    owner.commit_task(object, &task.due, (time, took), result);
+                }
+                TurnCause::MigrationStep(_) => {
+                    let result = *ends.next().expect("a step ends with its turn").result;
+                    owner.end_migration_step(object, result);
+                }
             }
         });
     }

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::marker::PhantomData;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,11 +56,11 @@ pub struct ClassDefinition {
     pub schema: u32,
     pub fields: &'static [FieldType],
     pub expire_after: Option<Duration>,
-    pub migrate: Box<Migrate>,
+    pub migrate: Arc<Migrate>,
     pub methods: Vec<MethodDefinition>,
 }
 
-type Migrate = dyn Fn(&Rc<Draft>, u32) -> Result<(), Failure> + Send + Sync;
+pub(crate) type Migrate = dyn Fn(&Rc<Draft>, u32) -> Result<(), Failure> + Send + Sync;
 type Run = dyn Fn(&Invocation<'_>, &Rc<Draft>) -> Result<EncodedResult, Failure> + Send + Sync;
 type FindUser = dyn Fn(&[u8]) -> Result<String, Failure> + Send + Sync;
 

@@ -4,6 +4,7 @@ mod apps;
 pub mod audits;
 mod confinements;
 mod fence_check;
+mod migrations;
 mod node_line;
 mod outage;
 mod partitions;
@@ -103,7 +104,8 @@ impl Status {
         let serves_well = |it: &survey::ShardView| it.serving && it.copies.len() >= MEMBERS - 1;
         let is_safe = survey.shards.values().all(serves_well);
         let shared_machines = shared_machines(remote, survey);
-        let app_troubles = apps::troubles(remote, survey);
+        let mut app_troubles = apps::troubles(remote, survey);
+        app_troubles.extend(migrations::failures(survey));
         Self {
             cluster: remote.config.id.clone(),
             mode: remote.config.mode,
@@ -130,6 +132,7 @@ impl Status {
                 .chain(crate::accept_time::Troubles::of(survey.answers()).advice())
                 .chain(audits::advice(remote, survey))
                 .chain(advice_on_disks(&nodes, is_safe))
+                .chain(migrations::under_way(survey))
                 .chain(apps::lacks(survey))
                 .chain(settings::advice(remote, survey))
                 .chain(settings::advice_on_key_sets(survey))

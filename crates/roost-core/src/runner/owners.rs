@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use roost_objects::{ChannelReport, EffectLoad, FailedCounts, HotObject, Owners, backup};
+use roost_objects::{
+    ChannelReport, ConversionReport, EffectLoad, FailedCounts, HotObject, Owners, backup,
+};
 use roost_raft::Shards;
 use roost_types::Context;
 use roost_types::ids::ShardId;
@@ -48,6 +50,10 @@ impl AllOwners<'_> {
 
     pub fn failed_work(&self) -> FailedCounts {
         self.each(Owners::failed_work).sum()
+    }
+
+    pub fn conversions(&self) -> Vec<ConversionReport> {
+        self.each(Owners::conversions).flatten().collect()
     }
 
     pub fn shards_with_no_old_asks(&self) -> Vec<ShardId> {

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use roost_api::runtime::{Classes, DeployNumber};
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, Version};
-use roost_types::request::{Answer, Response};
+use roost_types::request::{Answer, Problem, Response};
 use roost_types::time::{Instant, Now};
 use roost_types::{Code, PreparedTurn};
 
@@ -219,6 +219,9 @@ impl Watches {
         let watcher = self.parts.watchers.get_mut(&run.client);
         if let Some(watcher) = watcher.filter(|it| matches!(it.state, WatchState::Running)) {
             watcher.state = WatchState::Idle;
+            if let Err(Problem::OldBuild) = *turn.result {
+                watcher.needs_own_schema = true;
+            }
             // A slow run of the last release must not follow an owner's answer by this one.
             if let Ok(result) = *turn.result
                 && run.deploy == watcher.deploy()

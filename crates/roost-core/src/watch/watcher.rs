@@ -25,6 +25,8 @@ pub struct Watcher {
     /// The method's name and its class's schema, if this build has the method.
     pub local: Option<(&'static str, u32)>,
     pub release: Option<Release>,
+    /// A run on rows of an earlier schema gave no answer, so only their owner can migrate them.
+    pub needs_own_schema: bool,
     pub sent: Option<SentAnswer>,
     /// Not kept up while it is settled.
     pub currency: Currency,
@@ -74,6 +76,7 @@ impl Watcher {
             watch,
             local: None,
             release: None,
+            needs_own_schema: false,
             sent: None,
             currency: Currency::new(now),
             reported: None,
@@ -103,7 +106,11 @@ impl Watcher {
     /// During an upgrade only the owner may know the rows' schema. And a first answer passes for
     /// fresh, so it needs a proof that still holds.
     pub fn may_use(&self, now: Instant, copy: &ServedCopy) -> bool {
-        self.local.is_some_and(|(_, schema)| copy.schema <= Some(schema))
+        let can_read = |schema| match copy.schema {
+            Some(stored) if self.needs_own_schema => stored == schema,
+            stored => stored <= Some(schema),
+        };
+        self.local.is_some_and(|(_, schema)| can_read(schema))
             && (self.sent.is_some() || now < copy.proof.fresh_until())
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roost_config::{ClusterConfig, ConfigVersion, Mode, OwnSettings, expiry_of};
 use roost_core::ids::ShardId;
+use roost_core::owner::ConversionReport;
 use roost_core::shard::Status;
 use roost_disk::Usage;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,9 @@ pub struct NodeReport {
     /// Those that it leads, and whose objects' askers all know of their asks. See `finish-upgrade`.
     #[serde(default)]
     pub shards_with_no_old_asks: Vec<ShardId>,
+    /// Some of its objects whose schema migration is long, or has failed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub migrations: Vec<ConversionReport>,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -108,6 +112,7 @@ impl NodeReport {
                 awaits_time_order: cx.clock.awaits_order(),
                 seeks_time: cx.clock.seeks_time(),
                 shards_with_no_old_asks: core.owners().shards_with_no_old_asks(),
+                migrations: core.owners().conversions(),
                 status,
                 disk: None,
                 boot_id: None,

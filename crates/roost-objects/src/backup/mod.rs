@@ -42,7 +42,10 @@ pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
 pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};
 pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
-pub(crate) use self::replace::{discard_staged_rows, move_staged_rows, replace};
+pub(crate) use self::replace::{
+    STEP_BYTES, charge_step, commit_converted_rows, discard_staged_rows, move_staged_rows, replace,
+    stage_patch, staged_run,
+};
 pub use self::sighting::{Departure, Sighting, spaces_about};
 pub use self::stamps::{
     CommittedTail, ShippingOrder, charter_noted_in, committed_stamp, confines_away_from,

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::floor::MAX_RESTORED_VERSION;
 use super::import::{begin_life, is_well_formed, raise_restored_version};
-use crate::object::{Applied, Life, Object, receipts, rise_to_floor};
+use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::lives::{self, Lives};
 use crate::rows::{
     DATA_PREFIX, EFFECT, FileId, LIVES_ROW, Lineage, PatchExt, RECEIPTS, REPLACEMENT,
@@ -42,7 +42,7 @@ pub const STAGING_LIFETIME: Duration = Duration::from_mins(10);
 const TIMERS_COMPARED: usize = 4096;
 
 /// How much one step moves into place, in about a slice of background work.
-const STEP_BYTES: usize = 64 << 10;
+pub(crate) const STEP_BYTES: usize = 64 << 10;
 const KIBIBYTE_COST: Duration = Duration::from_micros(2);
 
 #[derive(Serialize, Deserialize)]
@@ -197,6 +197,10 @@ fn staging(txn: &Txn<'_>, object: &Object) -> Option<(PageNumber, TaskId)> {
     }
 }
 
+pub(crate) fn staged_run(txn: &Txn<'_>, object: &Object) -> Option<u64> {
+    staging(txn, object).map(|(last_page, _)| last_page.run)
+}
+
 fn check(txn: &Txn<'_>, object: &Object, terms: &ReplacementTerms) -> Result<(), Failure> {
     let (header, refuse) =
         (&object.header, |code, detail: &str| Err(Failure::refused(code, detail)));
@@ -233,16 +237,26 @@ fn stage(
     page: PageNumber,
     rows: &[(Bytes, Bytes)],
 ) {
-    match staging(tasks.txn, object) {
-        Some((_, lapse)) if page.index > 0 => tasks.unschedule(object, lapse),
-        _ => discard_staged_rows(tasks, object),
+    if page.index == 0 {
+        discard_staged_rows(tasks, object);
+    }
+    let rows = rows.iter().map(|(key, value)| (row(&[REPLACEMENT, key]), value.clone()));
+    stage_patch(tasks, object, page, Patch::of_rows(rows.collect()));
+}
+
+/// Adds to the rows that are staged, and keeps them all for another lifetime.
+pub(crate) fn stage_patch(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    page: PageNumber,
+    patch: Patch,
+) {
+    if let Some((_, lapse)) = staging(tasks.txn, object) {
+        tasks.unschedule(object, lapse);
     }
     let lapse = tasks.schedule_after(object, STAGING_LIFETIME, &Task::DropStagedRows, None);
-    let rows = rows.iter().map(|(key, value)| (row(&[REPLACEMENT, key]), value.clone()));
     let state = ReplacementState::Staging { last_page: page, lapse };
-    tasks
-        .txn
-        .write(&object.space, Patch::of_rows(rows.collect()).with(REPLACEMENT_ROW.into(), &state));
+    tasks.txn.write(&object.space, patch.with(REPLACEMENT_ROW.into(), &state));
 }
 
 /// Gives up a replacement that has yet to commit, if there is one.
@@ -258,8 +272,7 @@ fn commit(
     number: PageNumber,
     terms: &ReplacementTerms,
 ) -> Applied {
-    let (_, lapse) = staging(tasks.txn, object).expect("the commit follows a page");
-    tasks.unschedule(object, lapse);
+    let mut patch = committing_patch(tasks, object);
     let mut receipts = receipts(tasks.txn, object);
     receipts.push(receipt(number));
 
@@ -270,18 +283,14 @@ fn commit(
     lives.retain(|life| !lives_here.contains(life));
     lives.extend(lives_here);
 
-    let mut patch = Patch::clearing(DATA_PREFIX);
     match terms.timers {
         TimerChoice::Then => tasks.cancel_all_timers(object),
         TimerChoice::Now | TimerChoice::Same(_) => {
             patch.cleared.extend([TASK, TIMER].map(|prefix| row(&[REPLACEMENT, prefix])));
         }
     }
-    // The tasks sort first, and each is moved with its timer's name.
-    let moved_through = row(&[REPLACEMENT, TASK, &[u8::MAX; TaskId::ROW_BYTES]]);
     let patch = (patch.remove(staged_lives).with(LIVES_ROW.into(), &lives))
-        .with(RECEIPTS.into(), &receipts)
-        .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through });
+        .with(RECEIPTS.into(), &receipts);
     tasks.txn.write(&object.space, patch);
 
     let was_empty = object.header.schema.replace(terms.schema).is_none();
@@ -294,18 +303,43 @@ fn commit(
     Applied { filled: was_empty, ..Applied::default() }
 }
 
-/// Moves the next rows of a committed replacement into place. The caller saves the object.
-pub(crate) fn move_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
-    let (space, now) = (tasks.txn.space(&object.space), tasks.txn.cx.now);
+/// As [`commit`], for the rows of a migration. They are the same object's, in the same life.
+pub(crate) fn commit_converted_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
+    let patch = committing_patch(tasks, object);
+    tasks.txn.write(&object.space, patch);
+    object.header.schema = object.code.schema();
+    tasks.txn.cx.counters.writes += 1;
+    raise_version(tasks.txn, object);
+    object.on_migration(object.time(tasks.txn.cx.now.wall));
+    move_staged_rows(tasks, object);
+}
+
+fn committing_patch(tasks: &mut Tasks<'_, '_>, object: &mut Object) -> Patch {
+    let (_, lapse) = staging(tasks.txn, object).expect("the commit follows a page");
+    tasks.unschedule(object, lapse);
+    // The tasks sort first, and each is moved with its timer's name.
+    let moved_through = row(&[REPLACEMENT, TASK, &[u8::MAX; TaskId::ROW_BYTES]]);
+    Patch::clearing(DATA_PREFIX)
+        .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through })
+}
+
+/// For a step that reads these rows, and writes them elsewhere.
+pub(crate) fn charge_step(txn: &mut Txn<'_>, rows: &[(Bytes, Bytes)]) {
+    let bytes: usize = rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum();
+    let cost = ROW_COST * 3 * rows.len() as u32 + KIBIBYTE_COST * (bytes >> 10) as u32;
+    txn.cx.scheduler.charge(Job::Backups, txn.cx.now.instant, cost);
+}
+
+/// Moves the next rows of a committed replacement into place, and counts them. The caller saves the object.
+pub(crate) fn move_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) -> usize {
+    let space = tasks.txn.space(&object.space);
     let Some(ReplacementState::Committed { moved_through }) = space.read(REPLACEMENT_ROW) else {
         panic!("{:?} is being replaced, and has no record of that", object.key)
     };
     let Stride { rows, more_after } = space.page(REPLACEMENT, Some(&moved_through), STEP_BYTES);
-    let bytes: usize = rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum();
-    let cost = ROW_COST * 3 * rows.len() as u32 + KIBIBYTE_COST * (bytes >> 10) as u32;
-    tasks.txn.cx.scheduler.charge(Job::Backups, now.instant, cost);
+    charge_step(tasks.txn, &rows);
 
-    let mut patch = Patch::default();
+    let (count, mut patch) = (rows.len(), Patch::default());
     for (staged, value) in rows {
         let own = staged.slice(REPLACEMENT.len()..);
         patch = patch.remove(staged);
@@ -325,6 +359,7 @@ pub(crate) fn move_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
     tasks.txn.write(&object.space, progress);
     // Failed work may succeed on this data, and is not in the index if the object has just moved.
     tasks.adopt_failed_work(object);
+    count
 }
 
 /// The timer keeps its lineage. So if it has rung since the backup, its effects run again under the

@@ -9,6 +9,7 @@ mod chains;
 mod class;
 mod clock_survey;
 mod closing;
+mod conversion;
 mod leap;
 mod lifespans;
 mod mail_queue;
@@ -34,6 +35,9 @@ use self::call_share::CallShare;
 use self::chains::Chains;
 pub use self::class::ObjectCode;
 pub use self::closing::{AwaitedStep, Closing, ClosingPhase, TaskSearch};
+pub use self::conversion::{
+    Conversion, ConversionProgress, ConversionReport, ConversionStage, Conversions,
+};
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
@@ -109,6 +113,8 @@ pub struct Object {
     pub is_resting: bool,
     /// A deadline is due, and waits for its unfinished work.
     pub closing: Option<Box<Closing>>,
+    /// Its migration is too long for one turn, or has failed.
+    pub conversion: Option<Box<Conversion>>,
     /// If a turn has been delayed under this instance.
     pub delay: Option<Box<Delay>>,
     /// Where it waits for a turn.
@@ -146,7 +152,12 @@ impl Object {
     /// False while its rows are not whole, or this node lacks the code for them, as it may during a
     /// deploy. Its work then waits: a failure would lose a message, or be kept under a key.
     pub fn can_run(&self) -> bool {
-        !self.header.importing && self.code.can_read(self.header.schema)
+        !self.awaits_rows() && self.code.can_read(self.header.schema)
+    }
+
+    #[inline]
+    pub fn awaits_rows(&self) -> bool {
+        self.header.importing || self.is_converting()
     }
 
     pub fn has_current_schema(&self) -> bool {
@@ -200,7 +211,7 @@ impl Object {
 
     pub fn has_due_task_for_newer_build(&self, wall: Timestamp) -> bool {
         let is_due = |task: TaskId| task.due <= self.time(wall);
-        !self.can_run() && !self.header.importing && self.header.next_task.is_some_and(is_due)
+        !self.can_run() && !self.awaits_rows() && self.header.next_task.is_some_and(is_due)
     }
 
     pub fn alarm_has_rung(&self, wall: Timestamp) -> bool {
@@ -265,10 +276,12 @@ impl Object {
         self.waiting.front().map(|waiting| &waiting.delivery.request.operation)
     }
 
-    /// Whether its next step stores rows from a backup, which is paced as background work.
+    /// Whether its next step stores rows from a backup or a migration, which is paced as background work.
     pub fn waits_for_import_budget(&self) -> bool {
         let is_page_next = || self.next_operation().is_some_and(|it| it.backup_rows().is_some());
-        self.header.is_being_replaced() || self.waiting.len() == 1 && is_page_next()
+        self.header.is_being_replaced()
+            || self.has_conversion_steps()
+            || self.waiting.len() == 1 && is_page_next()
     }
 
     /// `None` if it has no work.

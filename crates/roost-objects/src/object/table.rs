@@ -126,6 +126,7 @@ impl Objects {
             deferred_header: None,
             is_resting: false,
             closing: None,
+            conversion: None,
             delay: None,
             queued: None,
             awaited_task: None,
@@ -185,6 +186,7 @@ impl Objects {
                 || object.queued.is_some()
                 || object.is_resting
                 || object.closing.is_some()
+                || object.is_converting()
                 || object.rate.idle_for(now) < allowed
             {
                 self.checks.push_back((now, instance));

@@ -124,29 +124,35 @@ impl<R: Rows> Rows for TenantRows<R> {
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        unprefixed(within_data(range, |range| self.0.scan(range, direction, limit)))
+        let rows = within(DATA_PREFIX, range, |range| self.0.scan(range, direction, limit));
+        unprefixed(DATA_PREFIX, rows)
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
-        let Stride { rows, more_after } = within_data(range, |range| self.0.stride(range, limit));
+        let Stride { rows, more_after } =
+            within(DATA_PREFIX, range, |range| self.0.stride(range, limit));
         let more_after = more_after.map(|key| key.slice(DATA_PREFIX.len()..));
-        Stride { rows: unprefixed(rows), more_after }
+        Stride { rows: unprefixed(DATA_PREFIX, rows), more_after }
     }
 }
 
 /// Gives `read` a range of the tenant's keys as one of the object's rows.
-fn within_data<T>((start, end): KeyRange<'_>, read: impl FnOnce(KeyRange<'_>) -> T) -> T {
-    const { assert!(DATA_PREFIX.len() == 1) };
+pub(super) fn within<T>(
+    prefix: &[u8],
+    (start, end): KeyRange<'_>,
+    read: impl FnOnce(KeyRange<'_>) -> T,
+) -> T {
     let prefixed = |bound: Bound<&[u8]>, otherwise| match bound {
         Bound::Unbounded => otherwise,
-        bound => bound.map(|key| join(&[DATA_PREFIX, key])),
+        bound => bound.map(|key| join(&[prefix, key])),
     };
-    let start = prefixed(start, Bound::Included(DATA_PREFIX.into()));
-    let end = prefixed(end, Bound::Excluded([DATA_PREFIX[0] + 1][..].into()));
+    let (last, first) = prefix.split_last().expect("a prefix is not empty");
+    let start = prefixed(start, Bound::Included(prefix.into()));
+    let end = prefixed(end, Bound::Excluded(join(&[first, &[last + 1]])));
     read((start.as_ref().map(|key| &key[..]), end.as_ref().map(|key| &key[..])))
 }
 
-fn unprefixed(mut rows: Vec<(Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
-    rows.iter_mut().for_each(|(key, _)| key.advance(DATA_PREFIX.len()));
+pub(super) fn unprefixed(prefix: &[u8], mut rows: Vec<(Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
+    rows.iter_mut().for_each(|(key, _)| key.advance(prefix.len()));
     rows
 }

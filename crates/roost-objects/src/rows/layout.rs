@@ -68,6 +68,12 @@ pub const IMPORT_ROW: &[u8] = b"i";
 /// format 5 on.
 pub const REPLACEMENT: &[u8] = b"z";
 
+/// Those of them that are the tenant's. A long migration stages its rows here too.
+pub const STAGED_DATA: &[u8] = b"zd";
+
+/// How far the rows that such a migration left alone have been staged. Whatever drops those drops this.
+pub const CONVERSION_ROW: &[u8] = b"z?";
+
 /// How far that replacement has come.
 pub const REPLACEMENT_ROW: &[u8] = b"q";
 

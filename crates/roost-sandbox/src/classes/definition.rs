@@ -37,7 +37,7 @@ pub fn add_classes(mut app: App, program: &Arc<Program>) -> App {
             schema: described.schema.get(),
             fields,
             expire_after: described.expire_after_ms.map(|it| Duration::from_millis(it.get())),
-            migrate: Box::new(move |draft, from| {
+            migrate: Arc::new(move |draft, from| {
                 run::migration(&program, class, draft, from).inspect_err(log_if_fault)
             }),
             methods,

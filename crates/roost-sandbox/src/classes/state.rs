@@ -38,6 +38,11 @@ const HEAVY_PAGE_WEIGHT: usize = 64 << 10;
 /// and built again.
 const HEAVY_PAGE_CPU: Duration = TURN_CPU.saturating_mul(5);
 
+/// Once a migration has used this much, its next use of a row ends a step, and it has a turn's time again.
+const MIGRATION_STEP_CPU: Duration = Duration::from_millis(5);
+/// The host keeps each until the run ends. No method has the time to open so many.
+const MAX_SCANS: usize = 1 << 20;
+
 fn get(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
     let field = Field::open(js, place(field))?;
     let (key, expected) = (field.key(js, key, Bounds::Ignored)?, &field.described.value);
@@ -74,7 +79,8 @@ fn push(js: &mut Js, [field, item, ..]: Arguments) -> Result<Value> {
 }
 
 fn length(js: &mut Js, [field, ..]: Arguments) -> Result<Value> {
-    js.number(Field::open(js, place(field))?.rows.length() as f64)
+    let length = Field::open(js, place(field))?.rows.length();
+    js.number(length as f64)
 }
 
 fn page(js: &mut Js, [field, from, ..]: Arguments) -> Result<Value> {
@@ -116,6 +122,7 @@ fn scan(js: &mut Js, [field, start, skips_start, end, has_end]: Arguments) -> Re
     let start = field.bound(js, start, skips_start != Value::bool(true))?;
     let end = field.bound(js, end, has_end == Value::bool(true))?;
     let mut scans = field.scope.scans.borrow_mut();
+    ensure!(scans.len() < MAX_SCANS, "a migration may open at most {MAX_SCANS} ranges");
     scans.push((field.place, field.rows.scan(start.as_ref(), end.as_ref())));
     js.number((scans.len() - 1) as f64)
 }
@@ -158,8 +165,12 @@ impl KeyRef for Key {
 }
 
 impl Field {
-    fn open(js: &Js, place: Option<usize>) -> Result<Self> {
+    fn open(js: &mut Js, place: Option<usize>) -> Result<Self> {
         let scope = turn_scope(js)?;
+        if matches!(scope.rights, Rights::Migrate) && js.has_used_cpu(MIGRATION_STEP_CPU) {
+            scope.draft.end_migration_step();
+            js.renew_cpu();
+        }
         let own =
             |place: usize| scope.class.fields.get(place.checked_sub(scope.class.first_field)?);
         let found = place.zip(place.and_then(own));
@@ -170,7 +181,7 @@ impl Field {
         Ok(Self { scope, place, described, rows })
     }
 
-    fn open_to_write(js: &Js, field: Value) -> Result<Self> {
+    fn open_to_write(js: &mut Js, field: Value) -> Result<Self> {
         let field = Self::open(js, place(field))?;
         let (may_write, name) =
             (!matches!(field.scope.rights, Rights::Read), &field.described.name);

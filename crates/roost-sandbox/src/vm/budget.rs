@@ -45,12 +45,20 @@ impl Budget {
         if self.host_steps == 0 { self.enforce() } else { Ok(()) }
     }
 
-    /// Fails unless this much time is left.
-    fn require(&mut self, left: Duration) -> Result<()> {
-        let (elapsed, limit) = (self.began.elapsed(), self.cpu.saturating_sub(left));
+    pub fn renew(&mut self) {
+        *self = Self::new(self.cpu, self.memory_bytes);
+    }
+
+    pub fn has_used(&mut self, cpu: Duration) -> bool {
+        let elapsed = self.began.elapsed();
         let estimate = || thread_cpu_time().saturating_sub(elapsed.min(MAX_UNMETERED));
         let start = *self.cpu_at_start.get_or_insert_with(estimate);
-        if elapsed > limit && thread_cpu_time() - start > limit {
+        elapsed > cpu && thread_cpu_time() - start > cpu
+    }
+
+    /// Fails unless this much time is left.
+    fn require(&mut self, left: Duration) -> Result<()> {
+        if self.has_used(self.cpu.saturating_sub(left)) {
             bail!("stopped at its limit of {} ms of CPU time", self.cpu.as_millis());
         }
         Ok(())

@@ -159,6 +159,15 @@ impl<'a> Js<'a> {
         self.store.data_mut().budget.raise_to(cpu);
     }
 
+    pub fn has_used_cpu(&mut self, cpu: Duration) -> bool {
+        self.store.data_mut().budget.has_used(cpu)
+    }
+
+    /// Lets the run take all its CPU time again.
+    pub fn renew_cpu(&mut self) {
+        self.store.data_mut().budget.renew();
+    }
+
     /// Runs a script in strict mode. Stacks name it `file`.
     pub fn eval(&mut self, code: &str, file: &str) -> Result<Value> {
         let length = u32::try_from(code.len())?;

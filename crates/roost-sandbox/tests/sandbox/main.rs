@@ -11,6 +11,7 @@ mod effects;
 mod exports;
 mod fetch_guard;
 mod imports;
+mod long_migrations;
 mod loose_ends;
 mod old_sdks;
 mod parity;

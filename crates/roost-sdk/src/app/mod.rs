@@ -2,10 +2,12 @@
 //! code does, a panic included, fails only the call that ran it.
 
 mod lacking;
+mod migration;
 mod openapi;
 mod query;
 mod self_check;
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
+pub(crate) use self::migration::LongMigration;
 use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};
@@ -274,18 +277,21 @@ impl App {
         gaps: &Arc<Gaps>,
         invocation: Invocation<'_>,
     ) -> Result<Completion, Failure> {
+        self.invoke_with(gaps, invocation, LongMigration::LeftToOwner)
+    }
+
+    #[inline]
+    pub(crate) fn invoke_with(
+        &self,
+        gaps: &Arc<Gaps>,
+        invocation: Invocation<'_>,
+        long: LongMigration,
+    ) -> Result<Completion, Failure> {
         let (info, class, method) =
             self.find_with_info(invocation.class, &invocation.call.method)?;
-        let turn = AssertUnwindSafe(|| run_turn((info.name, class), method, &invocation, gaps));
-        let ended = catch_unwind(turn).unwrap_or_else(|panic| {
-            if let Some(Unreadable(path)) = panic.downcast_ref() {
-                return Err(waiting_for(path, invocation.caller));
-            }
-            match panic.downcast::<Failure>() {
-                Ok(limit) => Err(*limit),
-                Err(panic) => Err(Failure::Panicked(panic_message(&*panic))),
-            }
-        });
+        let turn = || run_turn((info.name, class), method, &invocation, gaps, long);
+        let ended = catch_unwind(AssertUnwindSafe(turn))
+            .unwrap_or_else(|panic| Err(failure_of_panic(panic, invocation.caller)));
         ended.map_err(|failure| match failure {
             Failure::BadArguments(_)
                 if !is_work(invocation.caller)
@@ -372,6 +378,17 @@ impl Classes for App {
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
         self.invoke_lacking(&self.no_gaps, invocation)
+    }
+}
+
+#[cold]
+fn failure_of_panic(panic: Box<dyn Any + Send>, caller: &Caller) -> Failure {
+    if let Some(Unreadable(path)) = panic.downcast_ref() {
+        return waiting_for(path, caller);
+    }
+    match panic.downcast::<Failure>() {
+        Ok(limit) => *limit,
+        Err(panic) => Failure::Panicked(panic_message(&*panic)),
     }
 }
 
@@ -481,15 +498,21 @@ fn run_turn(
     method: &MethodDefinition,
     invocation: &Invocation<'_>,
     gaps: &Arc<Gaps>,
+    long: LongMigration,
 ) -> Result<Completion, Failure> {
-    let caller = invocation.caller;
+    let Invocation { caller, ref rows, .. } = *invocation;
+    if let Some(stored) = invocation.schema.filter(|&it| it < class.schema)
+        && let Some(paused) = rows.paused_migration()
+    {
+        return migration::run_step((name, &class.migrate, gaps), paused, stored, Arc::clone(rows));
+    }
     let author = if is_work(caller) { Author::Build } else { Author::Client };
     check_call(name, method, invocation, gaps, author)?;
     let guard = Guard::for_method(gaps, name, method.name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     let has_migrated = match invocation.schema {
         Some(stored) if stored < class.schema => {
-            draft.guard.migrate(|| (class.migrate)(&draft, stored))?;
+            migration::run_in_turn(&*class.migrate, (&draft, &**rows), stored, long)?;
             draft.has_stored.set(false);
             true
         }

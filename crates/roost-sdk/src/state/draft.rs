@@ -1,6 +1,7 @@
 //! A turn's changes so far, laid over the stored rows so that it reads its own writes.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +18,13 @@ const ITEM_OVERHEAD_BYTES: usize = 16;
 /// A message is logged with the full names of both ends, and a turn's messages must fit one entry.
 const ENVELOPE_BYTES: usize = 64;
 
+/// A step of a migration ends once it has used so many rows, or so many bytes. In TypeScript that
+/// takes about 2 ms.
+const STEP_ROWS: usize = 512;
+const STEP_BYTES: usize = 256 << 10;
+
+type EndStep = Rc<dyn Fn(&Draft)>;
+
 pub struct Draft {
     stored: Arc<dyn Rows>,
     changes: RefCell<Changes>,
@@ -32,6 +40,11 @@ pub struct Draft {
     pub(crate) is_postponed: Cell<bool>,
     pub(crate) is_transient: Cell<bool>,
     pub(crate) guard: Guard,
+    /// Only while a migration runs.
+    end_step: RefCell<Option<EndStep>>,
+    step_rows: Cell<Option<usize>>,
+    /// Whenever it changes, the stored rows have.
+    pub(super) steps_taken: Cell<u64>,
 }
 
 impl Draft {
@@ -55,7 +68,50 @@ impl Draft {
             has_stored: Cell::new(false),
             is_transient: Cell::new(false),
             guard,
+            end_step: RefCell::new(None),
+            step_rows: Cell::new(None),
+            steps_taken: Cell::new(0),
         }
+    }
+
+    /// Runs a migration, and `end_step` between each two of its steps. Each step has a turn's limits.
+    pub(crate) fn migrate<T>(
+        &self,
+        end_step: impl Fn(&Self) + 'static,
+        migration: impl FnOnce() -> T,
+    ) -> T {
+        self.end_step.replace(Some(Rc::new(end_step)));
+        self.step_rows.set(Some(0));
+        let ended = self.guard.migrate(migration);
+        self.step_rows.set(None);
+        ended
+    }
+
+    /// Comes before each use of a row, which is to write so many bytes.
+    #[inline]
+    pub(super) fn pace(&self, bytes: usize) {
+        let Some(rows) = self.step_rows.get() else { return };
+        let bytes = bytes + self.read_bytes.get() + self.written_bytes.get();
+        if rows >= STEP_ROWS || rows > 0 && bytes > STEP_BYTES {
+            self.end_migration_step();
+        }
+        self.step_rows.update(|rows| rows.map(|rows| rows + 1));
+    }
+
+    /// The migration that is running may pause here.
+    #[cold]
+    pub fn end_migration_step(&self) {
+        let end_step = self.end_step.borrow().clone();
+        end_step.expect("a migration is running")(self);
+        self.step_rows.set(Some(0));
+        self.read_bytes.set(0);
+        self.written_bytes.set(0);
+    }
+
+    /// The rows that a migration has changed since the last call. They must be stored before it goes on.
+    pub(crate) fn take_step(&self) -> RowChanges {
+        self.steps_taken.update(|steps| steps + 1);
+        self.take_changes().rows
     }
 
     #[inline]
@@ -115,9 +171,10 @@ impl Draft {
     }
 
     pub(crate) fn set_row(&self, key: &[u8], value: Option<RowValue<'_>>) {
+        self.pace(value.map_or(0, |value| value.len()));
         if let Some(replaced_bytes) = self.changes.borrow_mut().rows.set(key, value) {
             let freed = key.len() + replaced_bytes + ITEM_OVERHEAD_BYTES;
-            self.written_bytes.update(|bytes| bytes - freed);
+            self.written_bytes.update(|bytes| bytes.saturating_sub(freed));
         }
         self.count_write(key.len() + value.map_or(0, |value| value.len()));
     }

@@ -61,6 +61,7 @@ impl Field {
 
     /// With the length of the row's key.
     pub(super) fn get_json(&self, key: &(impl KeyRef + ?Sized)) -> Option<(usize, Bytes)> {
+        self.draft.pace(0);
         self.with_key(key, |row_key| {
             let row = self.draft.written(row_key).unwrap_or_else(|| self.draft.stored(row_key));
             Some((row_key.len(), row?))

@@ -26,6 +26,8 @@ pub struct Scan {
 /// The next stored rows at one end of the range.
 struct Batch {
     direction: Direction,
+    /// The draft's, when they were fetched.
+    steps_taken: u64,
     rows: vec::IntoIter<(Bytes, Bytes)>,
     /// How many rows to fetch after these, or `None` if no more are stored.
     next_size: Option<usize>,
@@ -38,6 +40,7 @@ impl Scan {
 
     fn step(&mut self, direction: Direction) -> Option<(Bytes, Bytes)> {
         loop {
+            self.draft.pace(0);
             let range = remaining(&self.start, &self.end)?;
             let stored = refill(&mut self.batch, &self.draft, range, direction);
             let written = self.draft.first_written(range, direction);
@@ -69,8 +72,9 @@ fn refill<'b>(
     range: KeyRange,
     direction: Direction,
 ) -> &'b mut vec::IntoIter<(Bytes, Bytes)> {
-    batch.take_if(|batch| batch.direction != direction);
-    let empty = || Batch { direction, rows: Default::default(), next_size: Some(FIRST_BATCH_ROWS) };
+    let (steps_taken, next_size) = (draft.steps_taken.get(), Some(FIRST_BATCH_ROWS));
+    batch.take_if(|batch| (batch.direction, batch.steps_taken) != (direction, steps_taken));
+    let empty = || Batch { direction, steps_taken, rows: Default::default(), next_size };
     let batch = batch.get_or_insert_with(empty);
     if let Some(size) = batch.next_size.filter(|_| batch.rows.len() == 0) {
         batch.rows = draft.scan(range, direction, size).into_iter();

@@ -53,6 +53,7 @@ mod leases;
 mod lifetimes;
 mod live_imports;
 mod long_errors;
+mod long_migrations;
 mod lost_charges;
 mod lost_metros;
 mod lost_writes;

@@ -15,6 +15,7 @@ pub use self::closing::closing_failure;
 use super::asker::{AnswerSlot, Asker};
 use super::kept::{Kept, KeptWork, Ringing, WaitingEffect, Work};
 use super::visits::{OpenVisit, REFUSED_FOR, Visits};
+use crate::app::LongMigration;
 use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{
@@ -536,7 +537,7 @@ impl Host {
         is_delayed: bool,
     ) -> Outcome<Turned> {
         let object = self.objects.get(address);
-        let completion = self.app.invoke_lacking(
+        let completion = self.app.invoke_with(
             &self.gaps,
             Invocation {
                 class: &address.class,
@@ -549,6 +550,7 @@ impl Host {
                 schema: object.map(|object| object.schema),
                 rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
             },
+            LongMigration::RunsWhole,
         );
         let mut completion = completion?.checked(occasion == Occasion::Asked)?;
         if let Occasion::Timer(_, ringing) = occasion

@@ -1,0 +1,182 @@
+//! What a leader knows of the objects whose schema migration is long, or has failed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_api::runtime::{Call, Caller, Completion, Failure, PausedMigration, Release};
+use roost_types::ids::{ObjectKey, Version};
+use roost_types::time::Instant;
+use serde::{Deserialize, Serialize};
+
+use super::{Life, Object};
+
+/// Of one shard. Each takes a thread, and in TypeScript an instance of the engine.
+const RUNNING_AT_ONCE: usize = 4;
+const MAX_REPORTS: usize = 16;
+
+pub struct Conversion {
+    pub stage: ConversionStage,
+    /// Those that its stage has written.
+    pub rows: u64,
+    /// Of the old rows.
+    pub version: Version,
+    pub release: Option<Release>,
+    /// The one that found the old rows. Its steps run, and are logged, in that call's name.
+    pub call: (Call, Caller),
+}
+
+pub enum ConversionStage {
+    Waiting,
+    Running(RunningMigration),
+    /// The migration has returned. The rows up to this one that it left alone have been staged too.
+    Copying(Option<Bytes>),
+    /// It has committed.
+    Placing,
+    Failed(Failure, Instant),
+}
+
+pub struct RunningMigration {
+    pub paused: Arc<PausedMigration>,
+    /// What its last step came to, until an entry has room for that.
+    pub unstaged: Option<Completion>,
+    _place: Arc<()>,
+}
+
+/// For `roost status`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConversionReport {
+    pub object: String,
+    pub progress: ConversionProgress,
+}
+
+/// Each count is of the rows that this leader has written for that part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConversionProgress {
+    Waiting,
+    Running(u64),
+    Copying(u64),
+    Placing(u64),
+    Failed(String),
+}
+
+#[derive(Default)]
+pub struct Conversions {
+    /// Each running migration holds a clone.
+    places: Arc<()>,
+    pub waiting: VecDeque<ObjectKey>,
+    /// Of the first few. A failure stays after its instance has been dropped.
+    reports: BTreeMap<ObjectKey, ConversionProgress>,
+}
+
+impl Conversions {
+    pub fn take_place(&self) -> Option<RunningMigration> {
+        (Arc::strong_count(&self.places) <= RUNNING_AT_ONCE).then(|| RunningMigration {
+            paused: Arc::default(),
+            unstaged: None,
+            _place: Arc::clone(&self.places),
+        })
+    }
+
+    /// New code may mend what has failed.
+    pub fn on_deploy(&mut self) {
+        self.reports.retain(|_, it| !matches!(it, ConversionProgress::Failed(_)));
+    }
+
+    /// Drops a conversion that is over, or is not of the object's present data and code.
+    #[inline]
+    pub fn review(&mut self, object: &mut Object) {
+        if object.conversion.is_some() || !self.reports.is_empty() {
+            self.review_closely(object);
+        }
+    }
+
+    #[cold]
+    fn review_closely(&mut self, object: &mut Object) {
+        let holds = object.conversion.as_ref().is_some_and(|it| it.holds_for(object));
+        let had_one = object.conversion.take_if(|_| !holds).is_some();
+        let is_old = object.life == Life::Here && object.has_older_schema();
+        match object.conversion.as_ref().map(|it| it.progress()) {
+            Some(progress) => {
+                // What needs an operator is shown first.
+                if matches!(progress, ConversionProgress::Failed(_))
+                    && self.reports.len() == MAX_REPORTS
+                {
+                    self.reports.retain(|_, it| *it != ConversionProgress::Waiting);
+                }
+                if self.reports.len() < MAX_REPORTS || self.reports.contains_key(&object.key) {
+                    self.reports.insert(object.key.clone(), progress);
+                }
+            }
+            None if had_one || !is_old => _ = self.reports.remove(&object.key),
+            None => {}
+        }
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = ConversionReport> {
+        self.reports.iter().map(|(object, progress)| ConversionReport {
+            object: String::from_utf8_lossy(object.as_bytes()).into(),
+            progress: progress.clone(),
+        })
+    }
+}
+
+impl Conversion {
+    fn holds_for(&self, object: &Object) -> bool {
+        let is_same_code = match (&self.release, object.code.release()) {
+            (Some(own), Some(present)) => Arc::ptr_eq(&own.classes, &present.classes),
+            (own, present) => own.is_none() && present.is_none(),
+        };
+        object.life == Life::Here
+            && match self.stage {
+                ConversionStage::Placing => object.header.is_being_replaced(),
+                _ => {
+                    is_same_code
+                        && object.has_older_schema()
+                        && object.header.version == self.version
+                }
+            }
+    }
+
+    fn progress(&self) -> ConversionProgress {
+        match &self.stage {
+            ConversionStage::Waiting => ConversionProgress::Waiting,
+            ConversionStage::Running(_) => ConversionProgress::Running(self.rows),
+            ConversionStage::Copying(_) => ConversionProgress::Copying(self.rows),
+            ConversionStage::Placing => ConversionProgress::Placing(self.rows),
+            ConversionStage::Failed(Failure::NoSuchMethod, _) => {
+                ConversionProgress::Failed("a row has a member that this build lacks".into())
+            }
+            ConversionStage::Failed(why, _) => ConversionProgress::Failed(why.to_string()),
+        }
+    }
+
+    pub fn enter(&mut self, stage: ConversionStage) {
+        (self.stage, self.rows) = (stage, 0);
+    }
+}
+
+impl Object {
+    pub fn has_older_schema(&self) -> bool {
+        self.header.schema.is_some() && self.header.schema < self.code.schema()
+    }
+
+    #[inline]
+    pub fn conversion_stage(&self) -> Option<&ConversionStage> {
+        self.conversion.as_ref().map(|it| &it.stage)
+    }
+
+    /// Whether its calls and tasks must wait for a migration that has yet to commit.
+    #[inline]
+    pub fn is_converting(&self) -> bool {
+        self.has_conversion_steps()
+            || matches!(self.conversion_stage(), Some(ConversionStage::Waiting))
+    }
+
+    #[inline]
+    pub fn has_conversion_steps(&self) -> bool {
+        use ConversionStage::{Copying, Running};
+        matches!(self.conversion_stage(), Some(Running(_) | Copying(_)))
+    }
+}
