@@ -222,6 +222,16 @@ pub trait Rows: Send + Sync {
     #[doc(hidden)]
     fn note_time_read(&self) {}
 
+    /// Whether [`Self::note_members_used`] is of any use.
+    #[doc(hidden)]
+    fn notes_members(&self) -> bool {
+        false
+    }
+
+    /// Says that of what one `get` of this row gave, the turn has used only these members.
+    #[doc(hidden)]
+    fn note_members_used(&self, _key: &[u8], _members: &[&str]) {}
+
     /// Says that the turn fails since its migration did. One that is only too long fails as a missing method.
     #[doc(hidden)]
     fn note_unmigrated(&self) {}

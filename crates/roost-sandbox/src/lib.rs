@@ -109,7 +109,8 @@ impl Sandbox {
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
         let functions =
             [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS, web::FUNCTIONS].concat();
-        let program = Program::load(&self.engine, functions, &code, source_map);
+        let program =
+            Program::load(&self.engine, functions, &code, source_map, classes::STAND_IN_HANDLER);
         globals::pass_lines_to_log();
         let program = Arc::new(program?);
         let app = tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?;

@@ -37,6 +37,7 @@ pub struct Exports {
     /// What a turn returns to have its callback answer. It is undefined in an older bundle.
     pub later: Value,
     pub is_refusal: Value,
+    pub stand_in_handler: Value,
     pub settle: Value,
     pub result: Value,
     /// One for each of the description's names.
@@ -50,14 +51,16 @@ impl Program {
         functions: Vec<HostFunction>,
         code: &str,
         source_map: SourceMap,
+        stand_in_handler: &str,
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
+            let stand_in_handler = js.eval(stand_in_handler, "stand-in.js")?;
             js.eval(code, BUNDLE)?;
             js.run_jobs()?;
             let global = js.global()?;
             let linked = js.get_named(global, EXPORTS)?;
             wasmtime::ensure!(linked.tag() == Tag::Object, "it was not made by `roost-bundle`");
-            let exports = read_exports(js, linked)?;
+            let exports = read_exports(js, linked, stand_in_handler)?;
             js.eval(include_str!("tasks/body.js"), "body.js").map(|_| exports)
         });
         let (image, (description, exports)) =
@@ -109,7 +112,11 @@ pub fn without_secrets(text: String) -> String {
     Secrets::hide_current_in(text)
 }
 
-fn read_exports(js: &mut Js, all: Value) -> Result<(&'static Description, Exports)> {
+fn read_exports(
+    js: &mut Js,
+    all: Value,
+    stand_in_handler: Value,
+) -> Result<(&'static Description, Exports)> {
     let list = |js: &mut Js, name| -> Result<Vec<Value>> {
         let list = js.get_named(all, name)?;
         (0..js.length(list)?).map(|nth| js.item(list, nth)).collect()
@@ -125,6 +132,7 @@ fn read_exports(js: &mut Js, all: Value) -> Result<(&'static Description, Export
         turn: js.get_named(all, "turn")?,
         later: js.get_named(all, "later")?,
         is_refusal: js.get_named(all, "isRefusal")?,
+        stand_in_handler,
         settle: js.get_named(all, "settle")?,
         result: js.get_named(all, "result")?,
         atoms: description.names.iter().map(|name| js.atom(name)).collect::<Result<_>>()?,

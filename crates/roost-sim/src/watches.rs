@@ -116,7 +116,11 @@ impl Sim {
         for input in inputs {
             process.watches.handle(now.instant, &*process.classes, input);
         }
-        while let Some(turn) = process.watches.next_turn(now) {
+        let mut batch = Vec::new().into_iter();
+        while let Some(turn) = batch.next().or_else(|| {
+            batch = process.watches.next_batch(now).into_iter();
+            batch.next()
+        }) {
             let mut takes = self.slow_methods.get(&turn.call().method).copied();
             let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
                 true => turn.split().0.block("it is blocked".into()),

@@ -106,6 +106,8 @@ pub enum Bug {
     IgnoredLandmark,
     /// A watch is not run again when a row that it read is removed.
     UnwatchedRemoval,
+    /// Nor when a row gains a member that it has looked for.
+    UnwatchedNewMember,
     /// A leader goes on proving a resting copy though its object has changed.
     UnwokenCopy,
     /// A node sends what a late keeper has read from a shard that it no longer leads.

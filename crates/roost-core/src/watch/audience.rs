@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_api::runtime::Rows;
 use roost_types::bugs::Bug;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId, Version};
@@ -23,6 +24,11 @@ use super::retries::WatchRetries;
 use super::watcher::{AnswerSource, WatchState, Watcher};
 use crate::io::{ClientId, Input, Served, ServedCopy};
 use crate::snapshot::FRESH_FOR;
+
+/// So many unsettled watches are all checked only now and then, which would otherwise take longer than
+/// to run them.
+const CROWD: usize = 1024;
+const CROWD_REVIEWED_EVERY: Duration = Duration::from_millis(500);
 
 /// What the audiences share.
 #[derive(Default)]
@@ -54,6 +60,8 @@ pub struct Audience {
     /// Of `settled`.
     readers: RowReaders,
     unsettled: BTreeSet<ClientId>,
+    /// When those were last all checked.
+    reviewed: Instant,
     pub copy: Option<ServedCopy>,
     /// Changes whenever a run that is under way may no longer be of the copy's state.
     pub state_number: u64,
@@ -76,6 +84,7 @@ impl Audience {
             settled: BTreeSet::new(),
             readers: RowReaders::default(),
             unsettled: BTreeSet::new(),
+            reviewed: Instant::default(),
             copy: None,
             state_number: 0,
             owner: None,
@@ -117,13 +126,16 @@ impl Audience {
         let both = self.copy.as_ref().zip(copy.as_ref());
         let keeps_proof = both.is_some_and(|(old, new)| old.proof.is_same_as(&new.proof));
         let (before, after) = (version_of(&self.copy), version_of(&copy));
-        if std::mem::take(&mut self.is_outdated)
-            || !both.is_some_and(|(old, new)| is_told_by(&deltas, old, new))
-        {
-            self.unsettle_all(now, parts);
-        } else if before != after {
-            self.unsettle_readers(now, parts, &deltas);
-        }
+        let is_told = both.is_some_and(|(old, new)| is_told_by(&deltas, old, new));
+        let is_outdated = std::mem::take(&mut self.is_outdated);
+        let woken = match copy.as_ref().filter(|_| is_told && !is_outdated) {
+            Some(_) if before == after => Some(Vec::new()),
+            Some(new) => Some(self.unsettle_readers(now, parts, &deltas, &*new.rows)),
+            None => {
+                self.unsettle_all(now, parts);
+                None
+            }
+        };
         self.copy = copy;
         if let Some(version) = after.filter(|_| before != after) {
             parts.out.push(WatchOutput::Advanced(object.clone(), version));
@@ -133,7 +145,12 @@ impl Audience {
         }
         if !self.unsettled.is_empty() {
             self.stop_resting(parts);
-            self.review(now, parts);
+            let may_wait =
+                self.unsettled.len() >= CROWD && now - self.reviewed < CROWD_REVIEWED_EVERY;
+            match woken.filter(|_| may_wait) {
+                Some(woken) => woken.into_iter().for_each(|client| self.check(now, parts, client)),
+                None => self.review(now, parts),
+            }
         } else if before == after && !std::mem::replace(&mut self.is_resting, true) {
             parts.tell_node(Input::Rest(self.object.clone()));
         }
@@ -158,14 +175,25 @@ impl Audience {
         }
     }
 
-    fn unsettle_readers(&mut self, now: Instant, parts: &mut WatchParts, deltas: &[Arc<Delta>]) {
+    /// Returns those that were settled.
+    fn unsettle_readers(
+        &mut self,
+        now: Instant,
+        parts: &mut WatchParts,
+        deltas: &[Arc<Delta>],
+        new: &dyn Rows,
+    ) -> Vec<ClientId> {
         self.leave_state(parts);
+        let old = Arc::clone(&self.copy.as_ref().expect("the deltas follow it").rows);
+        let mut woken = Vec::new();
         for (key, value) in deltas.iter().flat_map(|delta| delta.changes.edits().rows()) {
             if value.is_none() && Bug::UnwatchedRemoval.is_planted() {
                 continue;
             }
-            self.readers.of(key).into_iter().for_each(|client| self.unsettle(now, parts, client));
+            let readers = self.readers.of(key, [&*old, new]).into_iter();
+            woken.extend(readers.filter(|&client| self.unsettle(now, parts, client)));
         }
+        woken
     }
 
     fn leave_state(&mut self, parts: &mut WatchParts) {
@@ -173,10 +201,10 @@ impl Audience {
         self.state_number = parts.states;
     }
 
-    /// Leaves the watch with the version and the proof that the copy has now.
-    fn unsettle(&mut self, now: Instant, parts: &mut WatchParts, client: ClientId) {
+    /// Leaves the watch with the version and the proof that the copy has now. Says whether it was settled.
+    fn unsettle(&mut self, now: Instant, parts: &mut WatchParts, client: ClientId) -> bool {
         if !self.settled.remove(&client) {
-            return;
+            return false;
         }
         let copy = self.copy.as_ref().expect("it was settled on one");
         let watcher = parts.watchers.get_mut(&client).expect("it is in the audience");
@@ -189,6 +217,7 @@ impl Audience {
         watcher.report(now, &mut parts.out);
         self.unsettled.insert(client);
         parts.out.push(WatchOutput::Settled(client, false));
+        true
     }
 
     /// For a watch that has just run on the copy's present state.
@@ -204,7 +233,8 @@ impl Audience {
         self.copy.as_ref().filter(|copy| watcher.may_use(now, copy))
     }
 
-    fn review(&self, now: Instant, parts: &mut WatchParts) {
+    fn review(&mut self, now: Instant, parts: &mut WatchParts) {
+        self.reviewed = now;
         self.unsettled.iter().for_each(|&client| self.check(now, parts, client));
         self.poll_version(now, parts);
     }

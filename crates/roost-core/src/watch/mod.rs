@@ -28,6 +28,7 @@ mod retries;
 mod watcher;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_api::runtime::{Classes, DeployNumber};
 use roost_types::collections::Map;
@@ -79,14 +80,14 @@ pub enum WatchOutput {
 /// each object that has an unsettled watch, and of any other as its proof ends.
 ///
 /// 1. [`handle`](Self::handle) every input that is waiting.
-/// 2. Run some turns, each between [`next_turn`](Self::next_turn) and
+/// 2. Run some turns, each between [`next_batch`](Self::next_batch) and
 ///    [`finish_turn`](Self::finish_turn).
 /// 3. [`flush`](Self::flush), and act on the outputs.
 #[derive(Default)]
 pub struct Watches {
     audiences: Map<ObjectKey, Audience>,
     parts: WatchParts,
-    /// By the number in each one's ticket. More than one only while handlers are slow.
+    /// By the number in each one's ticket.
     running: Map<u64, WatchRun>,
     runs: u64,
     /// Of the classes, when the watchers last took their releases.
@@ -102,6 +103,13 @@ struct WatchRun {
     state_number: u64,
     fresh_until: Instant,
     since: Instant,
+    batch_size: u32,
+}
+
+impl WatchRun {
+    fn took(&self, now: Instant) -> Duration {
+        (now - self.since) / self.batch_size
+    }
 }
 
 impl Watches {
@@ -165,13 +173,14 @@ impl Watches {
         audiences.for_each(|(_, audience)| audience.run_all_again(parts));
     }
 
-    pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
+    /// The next turns, which are for one thread to run, and to finish together.
+    pub fn next_batch(&mut self, now: Now) -> Vec<Turn> {
         while let Some(client) = self.parts.retries.next(now.instant) {
             let audience = &self.audiences[&self.parts.watchers[&client].watch.object];
             audience.check(now.instant, &mut self.parts, client);
         }
-        let WatchParts { watchers, lines, .. } = &mut self.parts;
-        lines.start(|line, client| {
+        let (WatchParts { watchers, lines, .. }, mut batch) = (&mut self.parts, Vec::new());
+        let mut start = |line: &LineId, client| {
             let watcher = watchers.get_mut(&client)?;
             let is_its_line = watcher.watch.object == line.0 && watcher.watch.call.method == line.1;
             if !is_its_line || !matches!(watcher.state, WatchState::InLine) {
@@ -193,23 +202,26 @@ impl Watches {
                 state_number: audience.state_number,
                 fresh_until: copy.proof.fresh_until(),
                 since: now.instant,
+                batch_size: 1,
             };
-            self.running.insert(self.runs, run);
             let Watch { object, call, caller } = watcher.watch.clone();
             let (time, schema, ticket) = (now.wall, copy.schema, Ticket::Watch(self.runs));
             let release = watcher.release.clone();
-            Some(Turn::on_copy(PreparedTurn {
-                object,
-                call,
-                caller,
-                time,
-                version,
-                schema,
-                rows,
-                release,
-                ticket,
-            }))
-        })
+            let turn =
+                PreparedTurn { object, call, caller, time, version, schema, rows, release, ticket };
+            Some((self.runs, run, Turn::on_copy(turn)))
+        };
+        lines.start(|line, client| start(line, client).map(|it| batch.push(it)).is_some());
+        let batch_size = batch.len() as u32;
+        let begin = |(number, run, turn)| {
+            self.running.insert(number, WatchRun { batch_size, ..run });
+            turn
+        };
+        batch.into_iter().map(begin).collect()
+    }
+
+    pub fn has_turns(&self) -> bool {
+        self.parts.lines.has_ready()
     }
 
     /// A turn that was skipped is run again at its object's next review.
@@ -230,7 +242,8 @@ impl Watches {
                 self.on_answer(now, &run, answer);
             }
         }
-        self.parts.lines.finish(run.line);
+        let took = run.took(now);
+        self.parts.lines.finish(run.line, took);
     }
 
     fn on_answer(&mut self, now: Instant, run: &WatchRun, answer: Answer) {
@@ -238,7 +251,7 @@ impl Watches {
         let audience = audiences.get_mut(&run.line.0).expect("it has a watch");
         let watcher = parts.watchers.get_mut(&run.client).expect("it has just run");
         let was_polled = watcher.sent.is_some_and(|it| it.source != AnswerSource::ThisNode);
-        watcher.took = now - run.since;
+        watcher.took = run.took(now);
         watcher.currency.prove(run.fresh_until);
         let is_news =
             watcher.send(now, &mut parts.out, &mut parts.retries, answer, AnswerSource::ThisNode);

@@ -2,13 +2,15 @@
 //!
 //! A read-only method sees neither the time, nor the version, nor its caller. So it gives the same
 //! answer for as long as its build, the object's schema and these rows stay the same.
+//!
+//! A TypeScript method also says which members of a row it has used. The others may then change.
 
 use std::ops::{Bound, Range};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use roost_api::runtime::{Direction, KeyRange, Rows};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A run that makes more reads counts as having read from its least key to its greatest. That bounds
 /// what a watch keeps.
@@ -39,7 +41,7 @@ impl KeyEdge {
 /// Rows that were absent count too.
 #[derive(Default)]
 pub struct ReadSet {
-    /// Hashes. Two keys that share one cost only a needless run.
+    /// Hashes of keys, and of [members](hash_of_member). Two that share one cost only a needless run.
     pub keys: Vec<u64>,
     pub spans: Vec<Range<KeyEdge>>,
 }
@@ -52,6 +54,11 @@ impl ReadSet {
 
 pub fn hash_of(key: &[u8]) -> u64 {
     xxh3_64(key)
+}
+
+/// With no member, it stands for any part of that row.
+pub fn hash_of_member(key_hash: u64, member: Option<&str>) -> u64 {
+    member.map_or(!key_hash, |member| xxh3_64_with_seed(member.as_bytes(), key_hash))
 }
 
 /// Rows that note what is read of them.
@@ -113,6 +120,21 @@ impl Rows for RecordingRows {
             }
         });
         self.rows.get(key)
+    }
+
+    fn notes_members(&self) -> bool {
+        true
+    }
+
+    fn note_members_used(&self, key: &[u8], members: &[&str]) {
+        let hash = hash_of(key);
+        self.with_record(|ReadRecord { reads: ReadSet { keys, .. }, .. }| {
+            // Another `get` of the same row stays on record.
+            if let Some(whole) = keys.iter().position(|&it| it == hash) {
+                keys[whole] = hash_of_member(hash, None);
+                keys.extend(members.iter().map(|&member| hash_of_member(hash, Some(member))));
+            }
+        });
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {

@@ -6,6 +6,7 @@
 mod answered;
 mod definition;
 mod run;
+mod stand_ins;
 mod state;
 mod turn;
 
@@ -18,12 +19,14 @@ use roost_sdk::guest::{GuestTurn, Scan};
 
 use self::answered::Answered;
 pub use self::definition::add_classes;
+pub use self::stand_ins::HANDLER as STAND_IN_HANDLER;
+use self::stand_ins::StandIns;
 use crate::description::Method;
 use crate::program::Program;
 use crate::vm::HostFunction;
 
 pub fn functions() -> Vec<HostFunction> {
-    [state::FUNCTIONS, turn::FUNCTIONS].concat()
+    [stand_ins::FUNCTIONS, state::FUNCTIONS, turn::FUNCTIONS].concat()
 }
 
 /// One class of a program.
@@ -44,6 +47,8 @@ pub struct TurnScope {
     rights: Rights,
     /// Each with the place of its field.
     scans: RefCell<Vec<(usize, Scan)>>,
+    /// Only for a watch.
+    stand_ins: Option<StandIns>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a turn has one, and its scope is on the heap")]

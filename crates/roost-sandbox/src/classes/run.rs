@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use roost_sdk::edge::Problem;
 use roost_sdk::glue::{self, Draft};
-use roost_sdk::guest::{EncodedResult, GuestTurn};
+use roost_sdk::guest::{EncodedResult, GuestField, GuestTurn};
 use roost_sdk::runtime::Invocation;
 use roost_sdk::{Caller, Failure, Outcome};
 use serde_json::{Map, json};
 use wasmtime::{Result, ensure};
 
-use super::{Answered, Class, Rights, TurnScope};
+use super::{Answered, Class, Rights, StandIns, TurnScope};
 use crate::description::{Method, OUTCOME};
 use crate::program::Program;
 use crate::types::{Bounds, Data, Mismatch, Type};
@@ -60,7 +60,7 @@ pub fn method(
             exports.turn,
         )
     };
-    let ending = in_sandbox(program, class, draft, rights, clock, |js| {
+    let work = |js: &mut Js| {
         let args = program.give(js, &args)?;
         if let Some(outcome) = &outcome {
             let (name, outcome) = (js.atom(OUTCOME)?, program.give(js, outcome)?);
@@ -90,7 +90,11 @@ pub fn method(
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }
-    })?;
+    };
+    let ending = match rights {
+        Rights::Read if draft.notes_members() => run_watched(program, class, draft, clock, work)?,
+        _ => in_sandbox(TurnScope::new(program, class, draft, rights, None), clock, work)?,
+    };
     match ending {
         Ending::Later => Ok(EncodedResult::later()),
         Ending::Returned(result) if method.answers => EncodedResult::of_callback(Ok(result)),
@@ -110,28 +114,55 @@ pub fn migration(
     draft: &Rc<Draft>,
     from: u32,
 ) -> Result<(), Failure> {
-    in_sandbox(program, class, draft, Rights::Migrate, Clock::Denied("a migration"), |js| {
+    let scope = TurnScope::new(program, class, draft, Rights::Migrate, None);
+    in_sandbox(scope, Clock::Denied("a migration"), |js| {
         let from = js.number(from.into())?;
         call(js, program.exports.migrations[class.place], &[from]).map(drop)
     })
 }
 
-fn in_sandbox<T>(
+fn run_watched<T>(
     program: &Arc<Program>,
     class: Class,
     draft: &Rc<Draft>,
-    rights: Rights,
+    clock: Clock,
+    work: impl Fn(&mut Js) -> Result<T>,
+) -> Result<T, Failure> {
+    let scope_with = |stand_ins| TurnScope::new(program, class, draft, Rights::Read, stand_ins);
+    let scope = scope_with(Some(StandIns::default()));
+    let ended = in_sandbox(Rc::clone(&scope), clock, &work);
+    let stand_ins = scope.stand_ins.as_ref().expect("it was given them");
+    // The engine stops a run that could tell a stand-in from its row.
+    if ended.is_err() && !stand_ins.is_empty() {
+        return in_sandbox(scope_with(None), clock, work);
+    }
+    stand_ins.report(|field, key, members| {
+        let field = &class.fields[field - class.first_field];
+        GuestField::new(draft, field).note_members_used(key, members);
+    });
+    ended
+}
+
+impl TurnScope {
+    fn new(
+        program: &Arc<Program>,
+        class: Class,
+        draft: &Rc<Draft>,
+        rights: Rights,
+        stand_ins: Option<StandIns>,
+    ) -> Rc<Self> {
+        let (program, draft) = (Arc::clone(program), Rc::clone(draft));
+        Rc::new(Self { program, class, draft, rights, scans: Default::default(), stand_ins })
+    }
+}
+
+fn in_sandbox<T>(
+    scope: Rc<TurnScope>,
     clock: Clock,
     work: impl FnOnce(&mut Js) -> Result<T>,
 ) -> Result<T, Failure> {
-    let scope = Rc::new(TurnScope {
-        program: Arc::clone(program),
-        class,
-        draft: Rc::clone(draft),
-        rights,
-        scans: Default::default(),
-    });
-    let ended = program.image.run(Run { cpu: TURN_CPU, clock, scope }, |js| {
+    let TurnScope { program, draft, .. } = &*scope;
+    let ended = program.image.run(Run { cpu: TURN_CPU, clock, scope: scope.clone() }, |js| {
         let result = work(js);
         if js.has_read_time() {
             draft.note_time_read();

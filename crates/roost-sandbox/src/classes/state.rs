@@ -52,7 +52,10 @@ fn get(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
         (None, Layout::Cell(initial)) => expected.check_value(initial.clone(), Bounds::Ignored)?,
         (None, _) => Data::Absent,
     };
-    field.scope.program.give(js, &data)
+    let TurnScope { program, stand_ins, .. } = &*field.scope;
+    let value = program.give(js, &data)?;
+    let Some(stand_ins) = stand_ins else { return Ok(value) };
+    stand_ins.give(js, program.exports.stand_in_handler, (field.place, key), (value, expected))
 }
 
 fn has(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
@@ -154,7 +157,7 @@ struct Field {
 }
 
 /// A key or the start of one, with its type. A cell has none.
-struct Key(Option<(&'static Type, Data)>);
+pub struct Key(Option<(&'static Type, Data)>);
 
 impl KeyRef for Key {
     fn encode(&self, bytes: &mut Vec<u8>) {

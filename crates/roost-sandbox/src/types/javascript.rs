@@ -20,6 +20,11 @@ impl Type {
         Reader::read(js, atoms, bounds, |checker| checker.check(self, value))
     }
 
+    pub fn member_named(&self, atoms: &[Atom], atom: Atom) -> Option<&str> {
+        let mut names = self.members().iter().map(|it| &it.name);
+        names.find(|name| atoms[name.place] == atom).map(|name| &*name.text)
+    }
+
     /// A bound of a range: a key, or the first parts of a tuple.
     pub fn take_key_start(&'static self, js: &mut Js, value: Value) -> Result<Data> {
         Reader::read(js, &[], Bounds::Ignored, |checker| {

@@ -175,6 +175,14 @@ impl Type {
         if let Self::Object { members } = self { members } else { &[] }
     }
 
+    /// The type of its values but undefined.
+    pub fn when_present(&self) -> &Self {
+        match self {
+            Self::Optional { value } | Self::WithDefault { value, .. } => value.when_present(),
+            other => other,
+        }
+    }
+
     /// Whether an object must have a member of this type.
     pub fn is_required(&self) -> bool {
         !matches!(self, Self::Optional { .. } | Self::WithDefault { .. })

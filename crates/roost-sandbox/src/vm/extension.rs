@@ -11,7 +11,7 @@ use wasmtime::{
 };
 
 use super::State;
-use super::imports::host_import;
+use super::imports::{host_import, is_proxy};
 
 #[derive(Clone)]
 pub struct Extension {
@@ -57,6 +57,7 @@ impl Extension {
                     let slot = table.grow(&mut *store, 1, function.into())?;
                     Global::new(&mut *store, kind, (slot as i32).into())?.into()
                 }
+                _ if import.name() == "JS_IsProxy" => Func::wrap(&mut *store, is_proxy).into(),
                 (_, _, Some(exported)) => exported,
                 (_, ExternType::Global(kind), None) => {
                     let value = match import.name() {

@@ -4,10 +4,10 @@
 use std::time::{Duration, SystemTime};
 
 use rustix::rand::{GetRandomFlags, getrandom};
-use wasmtime::{AsContextMut, Caller, Func, Result, Store, bail};
+use wasmtime::{AsContextMut, Caller, Func, Result, Store, bail, ensure};
 
 use super::instrument::REFUEL;
-use super::{Js, State};
+use super::{Js, State, Value};
 
 /// The kernel fills a request for at most this many random bytes whole.
 const RANDOM_CHUNK_BYTES: usize = 256;
@@ -49,6 +49,13 @@ pub fn host_import(store: &mut Store<State>, name: &str) -> Option<Func> {
         "host_get_timezone_offset" => Func::wrap(store, |_: i32, _: i32| 0),
         _ => return None,
     })
+}
+
+/// In place of the engine's own, by which `structuredClone` refuses a proxy.
+pub fn is_proxy(mut caller: Caller<State>, value: u64) -> Result<i32> {
+    ensure!(!caller.data().notes.stand_ins.contains(&Value(value)), "a stand-in was cloned");
+    let mut js = Js::new(caller.as_context_mut());
+    js.api.is_proxy.call(&mut js.store, (value,))
 }
 
 fn refuel(mut caller: Caller<State>) -> Result<()> {

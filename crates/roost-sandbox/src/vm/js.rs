@@ -64,6 +64,8 @@ api! {
     new_bytes = JS_NewUint8ArrayCopy(u32, u32, u32) -> u64;
     new_array = JS_NewArrayFrom(u32, u32, u32) -> u64;
     new_object = JS_NewObject(u32) -> u64;
+    new_proxy = JS_NewProxy(u32, u64, u64) -> u64;
+    is_proxy = JS_IsProxy(u64) -> i32;
     new_atom = JS_NewAtomLen(u32, u32, u32) -> u32;
     value_to_atom = JS_ValueToAtom(u32, u64) -> u32;
     atom_to_string = JS_AtomToString(u32, u32) -> u64;
@@ -273,10 +275,23 @@ impl Js<'_> {
             self.with_input(name.as_bytes(), |js, at| call!(js.new_atom(at, name.len() as u32)))?
         } else {
             let text = self.string(name)?;
-            let atom = call!(self.value_to_atom(text.0))?;
+            let Atom(atom) = self.atom_of(text)?;
             self.free(text).map(|()| atom)?
         };
         self.succeeded(atom != 0).map(|()| Atom(atom))
+    }
+
+    pub fn atom_of(&mut self, name: Value) -> Result<Atom> {
+        let atom = call!(self.value_to_atom(name.0))?;
+        self.succeeded(atom != 0).map(|()| Atom(atom))
+    }
+
+    /// A proxy that passes for the plain object that it takes over. Where it could not, the run is stopped.
+    pub fn stand_in(&mut self, object: Value, handler: Value) -> Result<Value> {
+        let proxy = call!(self.new_proxy(object.0, handler.0))?;
+        let proxy = self.checked(proxy)?;
+        self.store.data_mut().notes.stand_ins.push(proxy);
+        self.keep(proxy)
     }
 
     /// The object takes over the value. No setter runs, so `__proto__` is a name like any other.
@@ -333,6 +348,7 @@ impl Js<'_> {
         Ok(match self.api.get_class_id.call(&mut self.store, (object.0,))? {
             1 => ObjectClass::Plain,
             2 => ObjectClass::Array,
+            _ if self.store.data().notes.stand_ins.contains(&object) => ObjectClass::Plain,
             _ => ObjectClass::Other,
         })
     }

@@ -70,4 +70,6 @@ struct Notes {
     has_read_time: bool,
     rejections: Vec<rejections::Rejection>,
     names_of_nulls: BTreeSet<Atom>,
+    /// None is freed, so no other value comes to equal one.
+    stand_ins: Vec<Value>,
 }

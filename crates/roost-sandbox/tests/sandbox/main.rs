@@ -31,4 +31,5 @@ mod tenant_limits;
 mod tenants;
 mod upgrades;
 mod watched_deploys;
+mod watched_members;
 mod write_backs;

@@ -140,6 +140,15 @@ impl Draft {
         self.stored.get(key)
     }
 
+    /// Whether it helps to [say](super::GuestField::note_members_used) which members of a row were used.
+    pub fn notes_members(&self) -> bool {
+        self.stored.notes_members() && self.changes.borrow().is_empty()
+    }
+
+    pub(super) fn note_members_used(&self, key: &[u8], members: &[&str]) {
+        self.stored.note_members_used(key, members);
+    }
+
     pub(super) fn recoveries(&self) -> u64 {
         self.stored.recoveries()
     }

@@ -158,7 +158,11 @@ impl Field {
     }
 
     #[inline]
-    fn with_key<T>(&self, key: &(impl KeyRef + ?Sized), work: impl FnOnce(&[u8]) -> T) -> T {
+    pub(super) fn with_key<T>(
+        &self,
+        key: &(impl KeyRef + ?Sized),
+        work: impl FnOnce(&[u8]) -> T,
+    ) -> T {
         with_scratch(|row_key| {
             self.write_key(key, row_key);
             work(row_key)

@@ -31,6 +31,11 @@ impl GuestField {
         row.map(|(key_bytes, json)| self.decode(key_bytes, &json, parse)).transpose()
     }
 
+    /// Of what one `get` gave, a read-only method has used only these members.
+    pub fn note_members_used(&self, key: &impl KeyRef, members: &[&str]) {
+        self.field.with_key(key, |row_key| self.field.draft.note_members_used(row_key, members));
+    }
+
     pub fn set(&mut self, key: &impl KeyRef, json: Bytes) {
         self.field.set_json(key, &json);
     }

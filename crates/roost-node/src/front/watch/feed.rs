@@ -104,7 +104,7 @@ impl Feed {
             let status = self.status.lock();
             (status.latest.as_ref().map(|it| Arc::clone(&it.update)), status.differences.is_some())
         };
-        // Only this thread changes the answer, and watchers need not wait while it is compared.
+        // One thread at a time changes the answer, and watchers need not wait while it is compared.
         let is_same = old.as_ref().is_some_and(|old| old.says_the_same_as(&update));
         let step =
             old.filter(|_| keeps_steps && !is_same).and_then(|it| step_between(&it, &update));

@@ -7,7 +7,7 @@
 //! A feed is current only until its proof ends, and each watcher compares that with the clock before
 //! it says anything. So a late thread or a full queue stalls a watch without any word of it coming.
 //!
-//! The core's watches are stepped by a [thread of their own](crate::front::watch::thread), whose work for an
+//! The core's watches are stepped by [threads of their own](crate::front::watch::thread), whose work for an
 //! update does not grow with its watchers: `fan_out` wakes them, and `beats` spaces a crowd's updates.
 //! What updates may take of the node's memory is in `memory`.
 //!
@@ -67,8 +67,11 @@ pub struct Watches {
     pub topics: listening::Topics,
     leases: Arc<attending::Leases>,
     mailbox: Arc<Mailbox>,
-    /// Locked by the thread that steps them, and by the one that replaces it if a handler hangs.
+    /// Locked by the threads that step them, and by no handler.
     pub core: Mutex<roost_core::watch::Watches>,
+    /// Held while the core's outputs are acted on. It is taken before the core is let go.
+    acting: Mutex<()>,
+    helpers: thread::Helpers,
     /// Under which the settled watches have run.
     pub gaps: Mutex<Arc<Gaps>>,
     /// How often the core has run a method.
@@ -98,12 +101,14 @@ struct State {
 impl Watches {
     pub fn new(inbox: Arc<Inbox>, mailbox: Arc<Mailbox>, threads: Arc<ClientThreads>) -> Self {
         let (core, gaps, runs, state, fan_out, beats, memory, pulse) = Default::default();
-        let (topics, leases) = Default::default();
+        let (topics, leases, acting, helpers) = Default::default();
         Self {
             topics,
             leases,
             mailbox,
             core,
+            acting,
+            helpers,
             gaps,
             runs,
             inbox,
