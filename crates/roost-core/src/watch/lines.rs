@@ -23,12 +23,12 @@ pub type LineId = (ObjectKey, &'static str);
 #[derive(Default)]
 pub struct WatchLines {
     /// Each is in `ready`, or has a turn running.
-    lines: Map<LineId, Line>,
+    lines: Map<LineId, WatchLine>,
     ready: VecDeque<LineId>,
 }
 
 #[derive(Default)]
-struct Line {
+struct WatchLine {
     waiting: VecDeque<ClientId>,
     running: usize,
     is_ready: bool,
@@ -36,7 +36,7 @@ struct Line {
     batch: usize,
 }
 
-impl Line {
+impl WatchLine {
     /// Says whether it has just become so.
     fn become_ready(&mut self) -> bool {
         let has_room = self.running == 0 || self.batch > 0 && self.running < MAX_RUNNING;
