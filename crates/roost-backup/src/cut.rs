@@ -15,6 +15,7 @@ use roost_core::storage::{RebuiltShard, ShardView};
 
 use crate::Stamp;
 use crate::archive::Charter;
+use crate::feed::Cursor;
 use crate::moment::Moment;
 use crate::reader::{Reader, Spaces, Unrestorable};
 
@@ -66,6 +67,16 @@ impl<'a> Cut<'a> {
 
     pub fn version_floor(&self) -> Version {
         self.export.version_floor()
+    }
+
+    /// Where a feed begins that goes on from this cut.
+    pub fn cursor(&self) -> Cursor {
+        Cursor::new(
+            self.reader.cluster(),
+            self.stamp,
+            self.charter.number,
+            self.export.in_transit(),
+        )
     }
 
     pub fn copied_to_missing(&self) -> impl Iterator<Item = &ObjectKey> {

@@ -14,12 +14,14 @@
 //! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber`, `patrol`, `renewal` | A leader's part: log files, their charters, bases, retention, reading back and outlasting expiry |
 //! | `reader`, `windows`, `erasures`, `lost_shards` | One shard as of a stamp, the times that can be restored, hidden ids, and what a partial cut leaves out |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
+//! | `tail`, `feed` | One shard's log from a stamp on, and every change after a cut |
 
 mod archive;
 mod backlog;
 mod base;
 mod cut;
 mod erasures;
+mod feed;
 mod history;
 mod key;
 mod listing;
@@ -34,6 +36,7 @@ mod scrubber;
 mod shipper;
 mod store;
 mod stores;
+mod tail;
 mod upkeep;
 mod windows;
 
@@ -42,6 +45,7 @@ pub use roost_core::wire::objects::EntryStamp as Stamp;
 pub use self::archive::{Archive, Charter};
 pub use self::cut::Cut;
 pub use self::erasures::{Erasure, ErasureFiles};
+pub use self::feed::{Cursor, Feed, Step};
 pub use self::history::{History, PastVersion};
 pub use self::key::Key;
 pub use self::lost_shards::Absence;
@@ -53,6 +57,7 @@ pub use self::scrubber::Scrubber;
 pub use self::shipper::{Shipment, Shipper};
 pub use self::store::{Access, Address, FILE_BYTES, NoBackup, Store};
 pub use self::stores::StoreLink;
+pub use self::tail::BrokenFeed;
 pub use self::upkeep::Upkeep;
 pub use self::windows::{Coverage, Repeated, Window};
 

@@ -311,13 +311,23 @@ impl Reader {
         Ok(charter)
     }
 
-    /// A shard that is not yet in use takes a base only if it has never held anything.
     pub(crate) async fn joined_after(&self, shard: ShardId, at: Stamp) -> Result<bool> {
-        let bases = self.archive.bases(shard).await?;
-        match bases.iter().find(|base| base.stamp > at && base.stamp.run == at.run) {
-            Some(next) => Ok(!self.charter(next.charter).await?.shards.contains(&shard)),
-            None => Ok(false),
-        }
+        Ok(self.empty_until(shard, &self.archive.bases(shard).await?, at).await?.is_some())
+    }
+
+    /// The stamp of the first of its `bases` after `at`, if the shard had yet to join by then. One that is
+    /// not yet in use takes a base only if it has never held anything.
+    pub(crate) async fn empty_until(
+        &self,
+        shard: ShardId,
+        bases: &[BaseName],
+        at: Stamp,
+    ) -> Result<Option<Stamp>> {
+        let Some(next) = bases.iter().find(|base| base.stamp > at && base.stamp.run == at.run)
+        else {
+            return Ok(None);
+        };
+        Ok((!self.charter(next.charter).await?.shards.contains(&shard)).then_some(next.stamp))
     }
 
     /// With the number of a charter that its leader had by then, or soon after.
@@ -351,11 +361,7 @@ impl Reader {
         let mut reached = base.stamp.micros;
         let mut files = std::pin::pin!(self.read_logs(shard, logs));
         while let Some((name, entries)) = files.try_next().await? {
-            ensure!(
-                name.after.micros == reached || entries.iter().any(|(stamp, _)| *stamp == reached),
-                "the file {} is of another history than the one before it",
-                name.file(shard)
-            );
+            check_history(shard, name, &entries, reached)?;
             let stamps = || entries.iter().map(|&(stamp, _)| Moment(stamp));
             let last = stamps().rfind(|it| it.0 <= at.micros).unwrap_or(Moment(reached));
             if let Some(next) = stamps().find(|it| it.0 >= at.micros)
@@ -395,6 +401,21 @@ impl Reader {
         };
         stream::iter(logs).map(read).buffered(FILES_AT_ONCE)
     }
+}
+
+/// Fails unless the file goes on from the entry with the stamp `reached`.
+pub(crate) fn check_history(
+    shard: ShardId,
+    name: LogName,
+    entries: &LogFile,
+    reached: u64,
+) -> Result<()> {
+    ensure!(
+        name.after.micros == reached || entries.iter().any(|(stamp, _)| *stamp == reached),
+        "the file {} is of another history than the one before it",
+        name.file(shard)
+    );
+    Ok(())
 }
 
 async fn apply(mut rows: RebuiltShard, all: Vec<WriteSet>, spaces: Spaces) -> Result<RebuiltShard> {

@@ -137,6 +137,8 @@ enum Command {
     History(backup::continuous::history::Args),
     /// Give an object the data that it had at some time, as a new write
     Restore(backup::continuous::restore::Args),
+    /// Print every change to the objects' data as JSON, or keep it in PostgreSQL for SQL
+    Changes(backup::changes::Args),
     /// Print a token for an admin, a server or a user
     Token(security::token::Args),
     /// List, rotate, add or remove the keys that sign tokens
@@ -228,6 +230,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Get(args) => block_on(backup::continuous::get::run(args, doubts)),
         Command::History(args) => block_on(backup::continuous::history::run(args, doubts)),
         Command::Restore(args) => block_on(backup::continuous::restore::run(args, doubts)),
+        Command::Changes(args) => block_on(backup::changes::run(args, doubts)),
         Command::Token(args) => security::token::run(args),
         Command::Key(args) => block_on(security::keys::run(args)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),

@@ -67,6 +67,13 @@ impl OpenRows<'_> {
         self.edit(Edit::Set(key, value.as_deref()), share);
     }
 
+    /// All that the open entry has done to the space so far, each row once.
+    pub fn edits(&self) -> Vec<Edit<&[u8]>> {
+        let mut edits = Vec::new();
+        self.layer.list_edits(self.index, &mut edits);
+        edits
+    }
+
     fn edit(&mut self, edit: Edit<&[u8]>, share: &mut dyn FnMut(&[u8]) -> Bytes) {
         self.bytes += edit.size();
         self.layer.edit(edit, self.index, share);

@@ -1,6 +1,7 @@
 //! Copying objects to a file and back, in bounded memory, while the cluster serves.
 
 mod apps;
+pub mod changes;
 mod contents;
 pub mod continuous;
 mod cut;

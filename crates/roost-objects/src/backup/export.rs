@@ -17,7 +17,7 @@ use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
 use super::partial::{Doubt, MissingShards};
 use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
-use super::{PAGE_BYTES, WorkFilter, is_portable, with_short_errors};
+use super::{InTransit, PAGE_BYTES, WorkFilter, is_portable, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, REPLACEMENT, row};
@@ -108,6 +108,11 @@ impl Export {
     pub fn copied_to_missing(&self) -> impl Iterator<Item = &ObjectKey> {
         let departures = self.missing.stranded.values().map(|(_, handoff)| handoff);
         departures.filter(|it| it.transfer.is_some()).map(|it| &it.object)
+    }
+
+    /// Between the second round and the last, the objects that were on their way to another shard.
+    pub fn in_transit(&self) -> InTransit {
+        self.shards.values().flat_map(|shard| &shard.arriving).collect()
     }
 
     /// After the last round, the objects that were last seen on their way to a missing shard. Their

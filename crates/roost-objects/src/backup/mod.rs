@@ -6,10 +6,12 @@
 //! live cluster gets only its old data, as a new write (`replace`).
 //!
 //! A continuous backup needs no barrier, since it cuts the logs by their `stamps`. Its reader checks each
-//! cut's `balance`, and follows one object from `sighting` to sighting.
+//! cut's `balance`, and follows one object from `sighting` to sighting. The change feed reads each
+//! entry's `changes`.
 
 mod balance;
 mod barrier;
+mod changes;
 mod cut;
 mod errors;
 mod export;
@@ -30,6 +32,7 @@ use roost_types::ids::Version;
 pub use self::balance::{ChannelBalance, has_received_any};
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
+pub use self::changes::{InTransit, ObjectChange, Trace, Untraceable};
 pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::errors::with_short_errors;

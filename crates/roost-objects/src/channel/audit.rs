@@ -32,7 +32,7 @@ const ASK_EVERY: Duration = Duration::from_millis(400);
 const UNANSWERED: &[u8] = b"q";
 
 /// The shard that remembers what this one has forgotten.
-const WITNESS_ROW: Bytes = Bytes::from_static(b"x");
+pub const WITNESS_ROW: Bytes = Bytes::from_static(b"x");
 
 #[derive(Default)]
 pub struct ChannelAudit {

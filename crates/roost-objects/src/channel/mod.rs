@@ -24,6 +24,7 @@ use roost_types::time::Instant;
 use roost_types::wire::objects::ChannelCounts;
 
 use self::audit::ChannelAudit;
+pub use self::audit::WITNESS_ROW;
 pub use self::numbers::{
     CountsByPeer, committed_counts, has_received, last_received, last_sent, logged_counts,
     outbox_position, outbox_row,

@@ -199,6 +199,7 @@ impl Migrations<'_, '_> {
             patch = patch.with(HEADER_ROW.into(), &HeaderRow::<Header>::Left(location));
             self.alarms.set_alarm(self.txn, self.txn.cx.now.wall + POINTER_LIFETIME, &object.key);
         }
+        self.note_last_changes(object);
         self.txn.write(&object.space, patch);
     }
 

@@ -12,6 +12,7 @@ mod claim;
 mod confinement;
 mod exposure;
 mod handoff;
+mod last_changes;
 mod lingering;
 mod newborns;
 mod pages;

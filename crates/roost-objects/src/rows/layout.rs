@@ -185,6 +185,9 @@ pub static STAMP: Space = space(b"0");
 /// The empty key: how far that backup has come. From disk format 5 on.
 pub static SHIPPING: Space = space(b"1");
 
+/// It never has a row. The keys that an entry removes from it are notes for the change feed.
+pub static DEPARTURE_NOTES: Space = space(b"2");
+
 /// A shard and a record's number: an object that could not be taken in. It may be the only copy, so
 /// it is kept, though nothing reads it.
 pub static REFUSED_ARRIVALS: Space = space(b"J");

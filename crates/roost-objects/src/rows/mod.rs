@@ -2,6 +2,7 @@
 
 mod convergence;
 mod converted;
+mod departure_note;
 mod floor;
 mod generations;
 mod header;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::convergence::Convergence;
 pub use self::converted::{ConvertedRows, REMOVED};
+pub use self::departure_note::DepartureNote;
 pub use self::floor::{Floor, SlotState, UnusedSlots, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
@@ -28,13 +30,13 @@ pub use self::inherited::{InheritedRows, PAGE_GAP, ROWS_PER_PAGE};
 pub use self::last_write::{LastWrite, LastWriteRow};
 pub use self::layout::{
     ALARMS, ASKED, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS,
-    CONVERSION_ROW, CUTS, DATA_PREFIX, DELAY_ROW, DEPLOYS, EFFECT, FAILED, FAILED_EFFECTS_ROW,
-    FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY, KEY_GENERATION, LAST_ALARM_SET,
-    LAST_WRITE_ROW, LIFESPANS, LINGERING, LIVES_ROW, NEWBORNS, OLD_ASKS_FOUND, OLD_THROUGH,
-    OLD_TIMERS_SWEPT, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PROMISE, PatchExt, RECEIPTS,
-    REFUSED_ARRIVALS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SHIPPING,
-    SLOT_TRAFFIC, STAGED_DATA, STAGING_ROW, STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT,
-    UNUSED_SLOTS, VERSION_FLOOR, all_under, decode, number, row, slot_of_space, slot_space,
+    CONVERSION_ROW, CUTS, DATA_PREFIX, DELAY_ROW, DEPARTURE_NOTES, DEPLOYS, EFFECT, FAILED,
+    FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY, KEY_GENERATION,
+    LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LINGERING, LIVES_ROW, NEWBORNS, OLD_ASKS_FOUND,
+    OLD_THROUGH, OLD_TIMERS_SWEPT, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PROMISE, PatchExt,
+    RECEIPTS, REFUSED_ARRIVALS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt,
+    SHIPPING, SLOT_TRAFFIC, STAGED_DATA, STAGING_ROW, STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED,
+    UNSENT, UNUSED_SLOTS, VERSION_FLOOR, all_under, decode, number, row, slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::promise::{AnswerPromise, PromiseId};

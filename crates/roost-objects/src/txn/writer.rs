@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_api::runtime::RowValue;
 use roost_storage::{OpenRows, Patch};
 use roost_types::codec;
+use roost_types::rows::edit::Edit;
 use serde::Serialize;
 
 use super::ChangeBuffer;
@@ -20,6 +21,11 @@ impl RowWriter<'_, '_> {
             changes.note(patch);
         }
         self.rows.patch(patch);
+    }
+
+    /// All that the open entry has done to the space so far.
+    pub fn edits(&self) -> Vec<Edit<&[u8]>> {
+        self.rows.edits()
     }
 
     /// `None` removes the row.

@@ -10,6 +10,7 @@ mod borrowed_time;
 mod broadcasts;
 mod bugs;
 mod busy_shards;
+mod change_feed;
 mod clean_stops;
 mod clock_storms;
 mod closing;

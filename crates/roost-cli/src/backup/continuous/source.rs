@@ -241,6 +241,7 @@ impl FromStr for When {
 
 impl When {
     pub const NOW: Self = Self { time: Time::Ago(Duration::ZERO), run: None };
+    pub const LATEST: Self = Self { time: Time::Latest, run: None };
 
     pub fn is_latest(self) -> bool {
         self.time == Time::Latest

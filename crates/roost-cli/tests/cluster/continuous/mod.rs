@@ -1,8 +1,10 @@
 //! The continuous backup, as an operator uses it.
 
 mod bucket;
+mod changes;
 mod lost_shards;
 mod missing_files;
+mod postgres;
 mod stores;
 mod troubles;
 mod unreadable;

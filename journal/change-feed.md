@@ -1,0 +1,60 @@
+# A change feed from the backup's log
+
+## The problem
+
+A model that tried Roost as a new user could not find an order by e-mail, or count sales by the minute, without having planned an index. The only way out was a whole export. The continuous backup already had every entry, in one order, and cost no write anything. So the feed reads that.
+
+## The log is not a list of changes
+
+An entry has the net edits of each space. Three things in it mislead a reader that takes data rows at their word:
+
+| In the log | A plain reader would |
+|---|---|
+| A large object's rows are copied ahead of its move | Invent writes. These come with no header, so they are easy to leave out |
+| A departure clears the object's space, and the entry's earlier edits with it | **Miss writes.** Most births are like this, and so is an expiry that retires at once |
+| An arrival writes the rows that came along, merged with any write that followed in that entry | Give old rows again |
+
+| Option | Verdict |
+|---|---|
+| Give a moving object's rows again, and let readers skip by version | No state and no change to nodes. But a count of sales would be wrong, and a delete that retires at once is still missed |
+| The reader keeps all rows, or all versions | Exact. But its memory follows the data, and each run from cron would read every base |
+| Look up the object's earlier state at each move | A shard's base and log for each, thousands of times a second |
+| Nodes seal the entry before a departure and after an arrival | It would slow every birth by a commit |
+| Nodes write a second, logical log | It doubles what each write ships |
+| **A departure notes the keys that its entry had touched, and the reader keeps digests of what is in transit** | Built |
+
+The first five were rejected by argument. A note is the *removal* of a row that never exists. So it leaves nothing in a shard, needs no new format, and release 0.4.0 applies it unread. Its value is in the handoff, which the same entry has.
+Nodes write notes only while a backup runs. A departure without them is of the earlier release, and breaks the feed instead of being guessed at.
+
+In 30 simulated seeds, 4,691 of the 10,358 departures that readers met had a change in their own entry, 217 of them after a copy had gone ahead. Of 9,661 arrivals 1,735 had one, and 49 also left again. Those seeds make such meetings far likelier than real traffic does.
+
+## One order, and no partial one
+
+The feed steps from cut to cut, so it goes only as far as the slowest shard. Following each shard by itself would be about 2 s fresher, and would outlast a stuck shard. But it would have to hold back each moved object until its old shard had caught up, with no bound.
+With cuts, the cursor is one stamp, and the tables are always one state of the cluster, so a join of orders and seats is right.
+
+The cursor also has each shard's last stamp. Otherwise a cluster and its store that were both put back to an older copy would look like a quiet spell.
+
+## The tables
+
+| Option | Verdict |
+|---|---|
+| A row for each object, with all its data as `jsonb` | The nicest to query. But each sale would rewrite a hall of 60,000 seats, and a long log would pass `jsonb`'s limit |
+| A column for each field | Every deploy would need DDL, and old schemas' rows do not fit |
+| **A row for each stored value,** as `export --plain` has | Built. A change costs its own size |
+
+Any buyer can send NUL or `1e999999`, which `jsonb` refuses, and one refused row would stop the feed for good. So a scanner mends or leaves out such values, and keeps the original beside them. Keys of 4 KiB pass an index's limit, so the primary key has a digest of long ones.
+
+A resync deletes in one transaction. `TRUNCATE` would block queries throughout, and a swap of tables would drop users' indexes and views.
+
+## What the tests found
+
+The simulator's story checks three things: the reader's data equals an export's after each step, no row comes twice, and each answered write is in the first change at or after its version. It found no bug in the feed. Three failures were the tests' own.
+In one, the story enlisted a node before its shards had bases, which a real node waits for. The feed broke there, and the backup's own windows showed the same gap.
+
+## What is left
+
+- If an object is put back while its rows are being copied, and written in the entry that it arrives in, all its rows are given again under the new version. The state is right. A new cursor that falls within a large put-back also gets some rows twice.
+- A whole import gives an object's schema only with its last page, so the feed fails there instead of holding the pages.
+- A migration that rewrites no row gives no line, so `schema` is that of each row's last write.
+- Each poll lists a bucket's whole folder for the hour, twice for a shard that is due. Listing from the last name would be cheaper. No real S3 has been tried.
