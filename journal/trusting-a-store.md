@@ -42,3 +42,14 @@ For a store that a rule has already damaged, commands take a charter in place of
 ## Old files that are missing
 
 The patrol read what was listed, so it could not miss anything. It now follows the log from each base to the next, and looks for each charter. A review marks the hole that it mends, so that one gap raises one alert. A gap that 0.4.0 mended, or a spell in another store under it, raises one more after the upgrade.
+
+## Real buckets
+
+Scripts that a model wrote against SeaweedFS 4.18 and nginx showed four more things that we had assumed.
+
+| Found | Options | Now |
+|---|---|---|
+| One clock that was 20 minutes fast stopped the whole backup, since S3 refuses such a signature | Hand the node's shards over: it moves writes for the backup's sake. Sign by cluster time: commands have none, and the cluster may be wrong too | A refusal's `Date` sets an offset, and the request is signed again. The client takes no time, so that is our own code. A test holds it to the client's signature |
+| nginx's limit of 1 MiB passed the probe of five bytes, and stopped the backup at the first rush | Smaller files after a 413: one entry can still be 16 MiB | `backup start` tries 32 MiB. After 10 s it only warns, since narrow links must still work |
+| A bucket with versioning kept all that retention deleted | Delete each version: object locks forbid it, and that is why people want versions | The start warns, and the manual gives the rule |
+| With no system authorities, not even plain HTTP opened | | Built-in roots, and `AWS_CA_BUNDLE` |

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fmt};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{Certificate, ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use super::answers::CheckingConnector;
+use super::signing::Signer;
 
 const S3: &str = "s3://";
+const BUNDLE_BYTES: usize = 6 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -62,6 +64,9 @@ pub struct Access {
     session_token: Option<String>,
     /// With no keys, the cloud's metadata address may be asked for some.
     instance_keys: bool,
+    /// The contents of `AWS_CA_BUNDLE`, or why it cannot be read. Nodes may lack the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    authorities: Option<Result<String, String>>,
 }
 
 impl Access {
@@ -84,6 +89,9 @@ impl Access {
                 keys: variable("ACCESS_KEY_ID").zip(variable("SECRET_ACCESS_KEY")),
                 session_token: variable("SESSION_TOKEN"),
                 instance_keys: false,
+                authorities: variable("CA_BUNDLE").map(|file| {
+                    std::fs::read_to_string(&file).map_err(|why| format!("{file}: {why}"))
+                }),
             }
         };
         let Some(site) = site else { return read("") };
@@ -94,13 +102,16 @@ impl Access {
         Self {
             endpoint: own.endpoint.or(common.endpoint),
             region: own.region.or(common.region),
+            authorities: own.authorities.or(common.authorities),
             ..keys
         }
     }
 
-    /// Nodes that are to use their machines' keys are not given the operator's.
+    /// Nodes that are to use their machines' keys are not given the operator's. Nor do they get a bundle
+    /// that is too long for a secret, as a copy of a system's is. `SSL_CERT_FILE` can give them that.
     #[must_use]
-    pub fn for_nodes(self) -> Self {
+    pub fn for_nodes(mut self) -> Self {
+        self.authorities.take_if(|it| it.as_ref().is_ok_and(|pem| pem.len() > BUNDLE_BYTES));
         if self.instance_keys { Self { keys: None, session_token: None, ..self } } else { self }
     }
 
@@ -108,17 +119,33 @@ impl Access {
         self.session_token.is_some()
     }
 
+    /// Beside the system's, of which a slim container has none.
+    fn authorities(&self) -> Result<Vec<Certificate>> {
+        let built_in = webpki_root_certs::TLS_SERVER_ROOT_CERTS.iter();
+        let mut all: Vec<_> =
+            built_in.map(|it| Certificate::from_der(it)).collect::<Result<_, _>>()?;
+        if let Some(bundle) = &self.authorities {
+            let pem = bundle.as_ref().map_err(|why| anyhow!("cannot read AWS_CA_BUNDLE, {why}"))?;
+            let own = Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|it| !it.is_empty());
+            all.extend(own.context("AWS_CA_BUNDLE has no certificates in PEM")?);
+        }
+        Ok(all)
+    }
+
     pub(super) fn client(
         &self,
         name: &str,
         options: ClientOptions,
+        signer: &Arc<Signer>,
     ) -> Result<Arc<dyn ObjectStore>> {
         // The client takes the process's provider. It is no error if there is one already.
         _ = Arc::unwrap_or_clone(roost_tls::provider_for_any_server()).install_default();
+        let options =
+            self.authorities()?.into_iter().fold(options, ClientOptions::with_root_certificate);
         let retry_timeout = Duration::from_secs(5);
         let mut bucket = AmazonS3Builder::new()
             .with_bucket_name(name)
-            .with_http_connector(CheckingConnector)
+            .with_http_connector(CheckingConnector(signer.clone()))
             .with_client_options(options.with_allow_http(true))
             .with_retry(RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() });
         // The client panics at what it cannot put in a URL or a header.
@@ -147,7 +174,9 @@ impl Access {
                  cloud's metadata address for keys"
             ),
         }
-        Ok(Arc::new(bucket.build()?))
+        let bucket = bucket.build()?;
+        signer.use_keys(bucket.credentials());
+        Ok(Arc::new(bucket))
     }
 }
 

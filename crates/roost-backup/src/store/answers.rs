@@ -4,6 +4,8 @@
 //! pass for an empty folder, a stored file or a missing one, and a cut listing for the whole. A file's
 //! contents need no check here, since they are sealed.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -14,23 +16,29 @@ use reqwest::header::AUTHORIZATION;
 use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
 
+use super::signing::Signer;
+
 #[derive(Debug)]
-pub(super) struct CheckingConnector;
+pub(super) struct CheckingConnector(pub Arc<Signer>);
 
 impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(CheckingClient { client, signer: self.0.clone() }))
     }
 }
 
 #[derive(Debug)]
-struct CheckingClient(HttpClient);
+struct CheckingClient {
+    client: HttpClient,
+    signer: Arc<Signer>,
+}
 
 #[async_trait]
 impl HttpService for CheckingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Asked::of(&request);
-        let response = self.0.execute(request).await?;
+        let response = self.signer.send(&self.client, request).await?;
         let status = response.status();
         let Some(asked) = asked.filter(|it| it.needs_proof(status)) else { return Ok(response) };
         let (head, body) = response.into_parts();

@@ -30,9 +30,10 @@ impl Bucket {
     pub fn open(name: &str, prefix: &str, access: &Access) -> Result<Self> {
         let patient =
             ClientOptions::new().with_timeout_disabled().with_connect_timeout(LONGEST_SILENCE);
+        let (wary, signer) = (patient.clone().with_read_timeout(LONGEST_SILENCE), Arc::default());
         Ok(Self {
-            client: access.client(name, patient.clone().with_read_timeout(LONGEST_SILENCE))?,
-            uploader: access.client(name, patient)?,
+            client: access.client(name, wary, &signer)?,
+            uploader: access.client(name, patient, &signer)?,
             prefix: Path::parse(prefix)?,
             has_clock: true,
         })
@@ -75,6 +76,12 @@ impl Bucket {
         }
     }
 
+    /// Returns whether the bucket gave the file a version, as one does that keeps deleted files.
+    pub async fn put_with_version(&self, name: &str, contents: Bytes) -> Result<bool> {
+        let put = self.uploader.put(&self.path(name), contents.into()).await.map_err(flat)?;
+        Ok(put.version.is_some_and(|version| version != "null"))
+    }
+
     pub async fn delete(&self, names: &[String]) -> Result<()> {
         let paths = Vec::from_iter(names.iter().map(|name| Ok(self.path(name))));
         let mut outcomes = self.client.delete_stream(stream::iter(paths).boxed());
@@ -113,16 +120,18 @@ fn flat(error: Error) -> anyhow::Error {
 mod tests {
     use std::time::Duration;
 
-    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::Store;
 
     const PROXYS_PAGE: &str = "<html><body><h1>Back soon</h1></body></html>";
+    const DELETED: &str = "<DeleteResult><Deleted><Key>f</Key></Deleted></DeleteResult>";
 
     fn store_at(server: &TcpListener) -> Store {
         let variable = |name: &str| match name {
+            "AWS_CA_BUNDLE" => None,
             "AWS_ENDPOINT_URL_S3" => Some(format!("http://{}", server.local_addr().unwrap())),
             _ => Some("mock".to_owned()),
         };
@@ -135,6 +144,16 @@ mod tests {
         let connection = lines.into_inner().into_inner();
         connection.set_nodelay(true).unwrap();
         connection
+    }
+
+    async fn whole_request(server: &TcpListener) -> (String, Vec<u8>, TcpStream) {
+        let (mut reader, mut head) =
+            (BufReader::new(server.accept().await.unwrap().0), String::new());
+        while reader.read_line(&mut head).await.unwrap() > 2 {}
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let mut body = vec![0; length.map_or(0, |it| it.parse().unwrap())];
+        reader.read_exact(&mut body).await.unwrap();
+        (head, body, reader.into_inner())
     }
 
     async fn begin_reply(connection: &mut TcpStream, bytes: usize) {
@@ -200,6 +219,60 @@ mod tests {
             assert!(store.put("f", Vec::new()).await.is_err());
             assert!(store.delete(vec!["f".into()]).await.is_err());
         }
+    }
+
+    #[tokio::test]
+    async fn a_bucket_that_refuses_the_largest_file_is_refused_and_one_with_versions_is_named() {
+        async fn try_bucket(limit: usize, version: &'static str) -> Result<Vec<String>> {
+            let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (store, mut file) = (store_at(&server), Vec::new());
+            tokio::spawn(async move {
+                loop {
+                    let (head, body, mut connection) = whole_request(&server).await;
+                    let (status, reply) = match head.split(' ').next().unwrap() {
+                        "PUT" if body.len() > limit => (413, Vec::new()),
+                        "PUT" => (200, std::mem::replace(&mut file, body)[..0].to_vec()),
+                        "GET" => (200, file.clone()),
+                        _ => (200, DELETED.into()),
+                    };
+                    let head = format!(
+                        "HTTP/1.1 {status} Any\r\nETag: 1\r\nConnection: close\r\n\
+                         x-amz-version-id: {version}\r\nContent-Length: {}\r\n\r\n",
+                        reply.len()
+                    );
+                    connection.write_all(&[head.as_bytes(), &reply].concat()).await.unwrap();
+                }
+            });
+            store.try_limits(Duration::from_hours(1)).await
+        }
+
+        let refusal = format!("{:#}", try_bucket(5 << 20, "null").await.unwrap_err());
+        assert!(refusal.contains("32 MiB") && refusal.contains("413"), "{refusal}");
+        assert_eq!(try_bucket(usize::MAX, "null").await.unwrap(), [""; 0]);
+        assert!(try_bucket(usize::MAX, "v1").await.unwrap()[0].contains("versioning"));
+    }
+
+    #[tokio::test]
+    async fn a_store_whose_clock_differs_gets_requests_by_its_own_time() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = store_at(&server);
+        let serve = async {
+            for is_on_time in [false, true, true] {
+                let (head, _, mut connection) = whole_request(&server).await;
+                assert_eq!(head.contains("x-amz-date: 20010203T04"), is_on_time, "{head}");
+                let status = if is_on_time { 200 } else { 403 };
+                let reply = format!(
+                    "HTTP/1.1 {status} Any\r\nDate: Sat, 03 Feb 2001 04:05:06 GMT\r\nETag: 1\r\n\
+                     Connection: close\r\nContent-Length: 0\r\n\r\n"
+                );
+                connection.write_all(reply.as_bytes()).await.unwrap();
+            }
+        };
+        let ask = async {
+            store.get("f").await.unwrap();
+            store.put("f", vec![1]).await.unwrap();
+        };
+        tokio::join!(serve, ask);
     }
 
     /// The clock is paused only for this, or it would also leap whenever the sockets were waited for.

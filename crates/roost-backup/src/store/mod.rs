@@ -6,6 +6,8 @@ mod address;
 mod answers;
 mod bucket;
 mod folder;
+mod limits;
+mod signing;
 mod traffic;
 
 use std::sync::Arc;

@@ -27,6 +27,7 @@ use crate::status::Survey;
 const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
 const SHORTEST_KEEP: Duration = Duration::from_secs(10);
 const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
+const LARGE_FILE_PATIENCE: Duration = Duration::from_secs(10);
 const EARLIER_STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
@@ -270,7 +271,10 @@ async fn claim(remote: &Remote, store: &Address, access: &Access, keys: &Keys) -
         files::write_secret(&key_file, String::from(Key::generate()?))?;
     }
     let key = keys.key(remote.dir())?;
-    let archive = Archive::claim(opened, key.clone(), &remote.config.id).await?;
+    let archive = Archive::claim(opened.clone(), key.clone(), &remote.config.id).await?;
+    for remark in opened.try_limits(LARGE_FILE_PATIENCE).await? {
+        eprintln!("Note: {store} {remark}.");
+    }
     let check = (store, BackupKeys { key, access: access.clone().for_nodes(), others: Vec::new() });
     let (nodes, path) = (remote.config.nodes(), "/v1/admin/backup/check");
     for (node, answer) in remote.call_each::<()>(nodes, Method::POST, path, &check).await {
