@@ -275,24 +275,6 @@ impl Node {
         self.unsynced.release(&mut self.cx, &mut self.out, &self.shards);
         self.settle();
         self.shards.flush(&mut self.cx);
-        self.route_raft_outputs();
-        self.router.flush(&mut self.cx);
-        self.hand_over(outputs);
-    }
-
-    /// In a rest, before [`Self::start_sync_and_answer`]: sends what tight writes wait for.
-    pub fn send_urgent(&mut self) {
-        if self.own_runner.is_none() && !self.cx.must_spare_network() && roost_types::trial!("U", 0) > 0 {
-            if roost_types::trial!("UR", 0) > 0 {
-                self.unsynced.release(&mut self.cx, &mut self.out, &self.shards);
-            }
-            self.shards.flush_urgent(&mut self.cx);
-            self.route_raft_outputs();
-            self.router.flush_urgent(&mut self.cx);
-        }
-    }
-
-    fn route_raft_outputs(&mut self) {
         let Self { out, shards, router, .. } = self;
         for (gateway, news) in shards.outputs().commit_news.drain(..) {
             out.post(Address::Node(gateway), Message::CommitNews(news));
@@ -300,6 +282,8 @@ impl Node {
         shards.outputs().messages.drain(..).for_each(|(to, message)| router.replicate(to, message));
         out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
         self.settle();
+        self.router.flush(&mut self.cx);
+        self.hand_over(outputs);
     }
 
     /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for

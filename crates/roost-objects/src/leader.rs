@@ -414,11 +414,6 @@ impl<'t> Owner<'t> {
         state.broadcasts.flush(txn);
         state.objects.evict_idle_objects(txn);
         let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.cx, txn.log()) };
-        if roost_types::trial!("RD", 0) > 0 && txn.log().open_bytes() > 0 {
-            let open = txn.log().sealed().next();
-            let from = [open, open, seen.committed.next(), Default::default()][roost_types::trial!("RD", 0) as usize];
-            state.output.rest_reads_on(open, from);
-        }
         state.output.take_read_shortcuts(|gateway| txn.try_read_shortcut(gateway));
         state.output.call_roll(|| txn.call_roll());
         state.output.pass_called(seen.unanswered);

@@ -338,14 +338,6 @@ impl Shards {
         }
     }
 
-    /// Stamps and sends what leaders have had to say, if any of it is urgent.
-    pub fn flush_urgent(&mut self, cx: &mut Context) {
-        let gap = Duration::from_micros(roost_types::trial!("UE", 0));
-        if self.hub.batch.is_urgent && cx.now.instant - self.hub.view.flushed_at >= gap {
-            self.hub.flush_messages(cx);
-        }
-    }
-
     /// Its preamble sums up every record that has been logged, so no runner may be in a step.
     fn checkpoint(&mut self, cx: &mut Context) {
         let states = self.replicas.values().map(|replica| &replica.member().state);

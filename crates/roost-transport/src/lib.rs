@@ -99,8 +99,6 @@ pub struct Links {
     links: Map<NodeId, LinkEntry>,
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
-    /// Those of them whose open packets are urgent.
-    urgent: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     breaks: VecDeque<Break>,
     /// Silent peers that have been heard again.
@@ -135,7 +133,6 @@ impl Links {
             start: StartId(cx.random.u64(..)),
             links: Map::default(),
             touched: Vec::new(),
-            urgent: Vec::new(),
             timers: BTreeSet::new(),
             breaks: VecDeque::new(),
             returns: VecDeque::new(),
@@ -153,28 +150,6 @@ impl Links {
     pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, max_delay: Duration) {
         let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
         link.send(cx, out, envelope, max_delay);
-    }
-
-    /// What has just been sent to the peer may leave in the next [`Self::flush_urgent`].
-    pub fn hurry(&mut self, peer: NodeId) {
-        if !self.urgent.contains(&peer) {
-            self.urgent.push(peer);
-        }
-    }
-
-    /// Sends replication and the urgent packets. A whole flush must follow.
-    pub fn flush_urgent(&mut self, cx: &mut Context) {
-        if !self.outgoing.is_empty() {
-            self.route_replication(cx);
-        }
-        self.urgent.retain(|peer| {
-            let link = &mut self.links.get_mut(peer).expect("it has a packet").link;
-            let waits = cx.now.instant - link.sent_at() < Duration::from_micros(roost_types::trial!("GAP", 100));
-            if !waits {
-                link.flush(cx, &mut self.outgoing, false, &mut self.shared);
-            }
-            waits
-        });
     }
 
     /// It leaves in the next flush, by the link's path.
@@ -309,7 +284,6 @@ impl Links {
             next += 1;
         }
         self.touched.clear();
-        self.urgent.clear();
         if is_network_full {
             // What goes by a relay waits here, for less long than a link would.
             self.pacer.hold_and_release(cx, &mut self.outgoing);

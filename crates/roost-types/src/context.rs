@@ -159,12 +159,4 @@ impl Context {
     pub fn measured_rtt(&self, a: SiteId, b: SiteId) -> Duration {
         self.distances.rtt(&self.map, a, b)
     }
-
-    /// Whether the network leaves a write from the one site to the other little of its 10 ms.
-    pub fn is_tight(&self, gateway: SiteId, owner: SiteId) -> bool {
-        let second = self.map.site(owner).nearest.get(1);
-        let commit = second.map(|&it| self.map.rtt(owner, it)).unwrap_or_default();
-        let path = self.measured_rtt(gateway, owner) + commit;
-        (Duration::from_micros(crate::trial!("FROM", 6000))..Duration::from_millis(12)).contains(&path)
-    }
 }

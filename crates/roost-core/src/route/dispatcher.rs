@@ -424,9 +424,6 @@ impl Dispatcher {
         let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
         let max_delay = envelope.max_delay();
-        if is_urgent(cx, &envelope) {
-            self.links.hurry(next);
-        }
         self.links.send(cx, next, envelope, max_delay);
     }
 
@@ -455,23 +452,6 @@ fn is_home_served(cx: &Context, shards: &Shards, delivery: &Delivery) -> bool {
     let home = site.and_then(|site| cx.map.home_shard(site, &delivery.request.object));
     home.is_some_and(|home| shards.is_served(home, cx.now.instant))
         && delivery.is_stamped_near(cx.now.wall) != Some(false)
-}
-
-/// Whether a tight write waits for it.
-fn is_urgent(cx: &Context, envelope: &Envelope) -> bool {
-    let site = |node| cx.map.node(node).site;
-    match &envelope.content {
-        Content::Message(Message::Delivery(call)) if roost_types::trial!("UQ", 0) > 0 => {
-            call.request.operation.writes() && cx.is_tight(cx.site(), site(envelope.target))
-        }
-        Content::Message(Message::CommitNews(roost_raft::CommitNews::Synced { entry, .. })) if roost_types::trial!("UN", 0) > 0 => {
-            cx.map.has_shard(entry.shard) && cx.is_tight(site(envelope.target), cx.map.shard_site(entry.shard))
-        }
-        Content::Message(Message::Provisional(..)) if roost_types::trial!("UR", 0) > 0 => {
-            cx.is_tight(site(envelope.target), cx.site())
-        }
-        _ => false,
-    }
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

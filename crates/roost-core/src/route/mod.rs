@@ -277,10 +277,6 @@ impl Router {
         self.dispatcher.links.drain_outgoing()
     }
 
-    pub fn flush_urgent(&mut self, cx: &mut Context) {
-        self.dispatcher.links.flush_urgent(cx);
-    }
-
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
         self.dispatcher.on_batch(cx.now.instant);

@@ -147,7 +147,6 @@ impl Driver {
     fn wait(&mut self, cx: &mut Context<'_>) {
         let links_due = self.links.transmit();
         let round_due = match clock::instant() < self.cadence.rests_until() {
-            true if roost_core::trial!("WAKE", 0) > 0 && self.node.inbox.poll_events(cx).is_ready() => Instant::default(),
             true => self.cadence.rests_until(),
             false if self.node.inbox.poll_events(cx).is_ready() => Instant::default(),
             false => self.core_due,
@@ -182,9 +181,6 @@ impl Driver {
         self.shards.post(now.instant, core.take_parcels());
         self.cadence.follow_sync(core);
         self.is_resting = clock::instant() < self.cadence.rests_until();
-        if self.is_resting {
-            core.send_urgent();
-        }
         if self.is_resting || self.cadence.answers_early() {
             core.start_sync_and_answer(&mut self.outputs);
             self.act_on_outputs(now.instant, core);
@@ -266,9 +262,6 @@ impl Driver {
         self.node.clients.time.follow(core.context());
         self.node.clients.elsewhere.follow(core.elsewhere(), self.node.folder());
         let watches = &self.node.exec.watch_mailbox;
-        if roost_core::trial!("KINDS", 0) > 0 {
-            count_kinds(now, core, &self.outputs);
-        }
         for output in self.outputs.drain(..) {
             trace::on_output(&output);
             match output {
@@ -307,52 +300,4 @@ fn run_own_turns(node: &Front, seat: Seat, first: Turn, backlog: &mut Option<Ins
         });
     *backlog = ended.filter(|&at| at - started >= slice);
     ended.is_some()
-}
-
-fn count_kinds(now: Instant, core: &Node, outputs: &[Output]) {
-    use std::collections::{BTreeMap, BTreeSet};
-    use roost_core::wire::envelope::Content;
-    use roost_core::wire::packet::DatagramBody;
-    use roost_core::wire::raft::{AppendKind, CommitNews, Rpc};
-    use roost_core::wire::Message;
-    static SEEN: parking_lot::Mutex<(u64, BTreeMap<String, u64>)> = parking_lot::Mutex::new((0, BTreeMap::new()));
-    let (cx, seen) = (core.context(), &mut *SEEN.lock());
-    let mut packets = BTreeMap::<_, BTreeSet<char>>::new();
-    for output in outputs {
-        let Output::Send(peer, message) = output else { continue };
-        let mut kinds = Vec::new();
-        if message.datagram().is_some_and(|it| it.from != cx.me) {
-            kinds.push('X');
-        } else {
-            for part in message.between_members().iter().flat_map(|it| &it.messages) {
-                kinds.push(match &part.body {
-                    Rpc::AppendEntries(it) if matches!(it.kind, AppendKind::Entries { .. }) => 'E',
-                    Rpc::AppendEntries(_) => 'H',
-                    Rpc::AppendReply(_) => 'A',
-                    _ => 'k',
-                });
-            }
-            if let Some(DatagramBody::Packet(packet)) = message.datagram().map(|it| &it.body) {
-                kinds.extend(packet.envelopes.iter().map(|it| match &it.content {
-                    Content::Message(Message::Delivery(_)) => 'Q',
-                    Content::Message(message) if message.reply().is_some() => 'R',
-                    Content::Message(Message::CommitNews(CommitNews::Synced { .. })) => 'N',
-                    Content::Message(Message::CommitNews(CommitNews::Present { .. })) => 'P',
-                    Content::Message(Message::CommitNews(_)) => 'W',
-                    Content::Message(Message::Snapshot(_) | Message::SnapshotUnder(..)) => 'S',
-                    _ => 'o',
-                }));
-            }
-        }
-        kinds.iter().for_each(|it| *seen.1.entry(format!("m:{it}")).or_default() += 1);
-        packets.entry(*peer).or_default().extend(kinds);
-    }
-    for (peer, kinds) in packets {
-        let far = if cx.map.is_far_link(cx.me, peer) { "f" } else { "p" };
-        *seen.1.entry(format!("{far}:{}", String::from_iter(kinds))).or_default() += 1;
-    }
-    if std::mem::replace(&mut seen.0, now.0 / 500_000_000) != seen.0 {
-        eprintln!("SIZES {:?}", [size_of::<Message>(), size_of::<roost_core::wire::envelope::Envelope>(), size_of::<roost_core::request::Delivery>(), size_of::<roost_core::request::Reply>(), size_of::<Input>(), size_of::<Output>(), size_of::<Event>(), size_of::<roost_core::wire::raft::RaftMessage>(), size_of::<Report>(), size_of::<roost_core::runner::Parcel>(), size_of::<roost_core::owner::OwnerMessage>(), size_of::<roost_core::wire::snapshot::SnapshotMessage>()]);
-        eprintln!("KINDS {:?}", std::mem::take(&mut seen.1));
-    }
 }

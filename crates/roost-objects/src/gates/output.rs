@@ -141,14 +141,6 @@ impl OutputGate {
         }
     }
 
-    /// A read that rests on the open entry needs no roll call, since that entry is sent after it.
-    pub fn rest_reads_on(&mut self, open: LogIndex, from: LogIndex) {
-        let rests = |(until, reply): &mut (LogIndex, Box<HeldReply>)| {
-            *until >= from && matches!(reply.verdict, Verdict::Answered { .. } | Verdict::ReadBy { .. } | Verdict::AnsweredAfter { .. })
-        };
-        self.new_answers.extend(self.uncalled.extract_if(.., rests).map(|(_, reply)| (open, reply)));
-    }
-
     /// Asks for a shortcut for the roll call of each new answer that logged nothing. Comes before
     /// [`Self::call_roll`] and [`Self::take_shortcuts`].
     pub fn take_read_shortcuts(

@@ -30,8 +30,6 @@ pub enum ReplicaOutput {
     /// The message must not leave before this record is on disk.
     SendOnceSynced(RecordSeq, NodeId, RaftMessage),
     TellGateway(NodeId, CommitNews),
-    /// What it has sent should not wait for the end of a rest.
-    Hurry,
     Observed(Instant, NodeId, Observation),
     Event(ShardEvent),
     Abandoned(Box<AbandonedWrites>),

@@ -111,15 +111,12 @@ impl Fanout {
             return Racers::new();
         }
         let ranked = followers.ranked(cx, peers, log);
-        let most = if is_busy { roost_types::trial!("RACE", 4) as usize } else { 0 };
-        if most < 4 {
-            let mut racers = Racers::from_iter(ranked.iter().take(most).map(|it| it.1));
-            for node in gateways.iter().filter_map(|&it| race_of_three(cx, it, &ranked)).flatten() {
-                if !racers.contains(&node) {
-                    racers.push(node);
-                }
-            }
-            return racers;
+        if !is_busy {
+            return gateways
+                .iter()
+                .filter_map(|&it| race_of_three(cx, it, &ranked))
+                .flatten()
+                .collect();
         }
         let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
         ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
@@ -209,5 +206,5 @@ fn race_of_three(
     let mut ways: SmallVec<[_; MEMBERS]> = able.iter().filter_map(way_by).collect();
     ways.sort_unstable();
     let best @ [_, (needed, _), (spare, _)] = *ways.first_chunk()?;
-    (needed >= Duration::from_micros(roost_types::trial!("RETRY", NO_TIME_TO_RETRY.as_micros() as u64)) && spare < Duration::from_micros(roost_types::trial!("HELP", 8000))).then(|| best.map(|(_, node)| node))
+    (needed >= NO_TIME_TO_RETRY && spare < TOO_FAR_TO_HELP).then(|| best.map(|(_, node)| node))
 }

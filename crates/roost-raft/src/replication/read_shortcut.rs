@@ -81,14 +81,10 @@ impl ReadShortcuts {
         let mut due = SmallVec::<[_; 16]>::from_iter(
             newest.take_while(|it| is_late || !it.reporters.are_asked()),
         );
-        let forecast = super::Forecast { cx, peers: host.peers, followers, state: &member.state };
-        for it in &mut due {
-            it.reporters.wanted = forecast.reporters(it.gateway, it.reporters.pair, racers);
-        }
         for follower in followers.iter() {
             let mut gateways = SmallVec::<[NodeId; 16]>::new();
             for ReadShortcut { gateway, reporters, .. } in &mut due {
-                if reporters.enlist(follower, is_late) && !gateways.contains(gateway) {
+                if reporters.enlist(follower, racers, is_late) && !gateways.contains(gateway) {
                     gateways.push(*gateway);
                     asking.add(follower.node);
                 }

@@ -17,7 +17,6 @@ use crate::timing::LAZY_DELAY;
 /// Who reports one entry, or one roll call, to one gateway.
 pub struct Reporters {
     pub pair: Pair,
-    pub wanted: Racers,
     /// The pair and any racers, and the other followers too once it is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
     was_late: bool,
@@ -36,7 +35,7 @@ pub enum Need {
 
 impl Reporters {
     pub fn new(pair: Pair) -> Self {
-        Self { pair, wanted: Racers::new(), asked: SmallVec::new(), was_late: false }
+        Self { pair, asked: SmallVec::new(), was_late: false }
     }
 
     pub fn are_asked(&self) -> bool {
@@ -44,10 +43,10 @@ impl Reporters {
     }
 
     /// Returns whether the follower must now be asked.
-    pub fn enlist(&mut self, follower: &FollowerProgress, is_late: bool) -> bool {
+    pub fn enlist(&mut self, follower: &FollowerProgress, racers: &Racers, is_late: bool) -> bool {
         let node = follower.node;
         let is_wanted =
-            self.wanted.contains(&node) || (is_late && follower.confirmed);
+            self.pair.contains(&node) || racers.contains(&node) || (is_late && follower.confirmed);
         let is_new = is_wanted && !self.asked.contains(&node);
         self.asked.extend(is_new.then_some(node));
         self.was_late |= is_late;
@@ -58,7 +57,7 @@ impl Reporters {
     pub fn need(&self, has_answered: impl Fn(NodeId) -> bool) -> Need {
         if self.asked.iter().filter(|&&node| has_answered(node)).count() < QUORUM - 1 {
             Need::Surely
-        } else if self.was_late || self.asked.len() < roost_types::trial!("HARD", 4) as usize {
+        } else if self.was_late || self.asked.len() < MEMBERS - 1 {
             Need::Perhaps
         } else {
             Need::Hardly

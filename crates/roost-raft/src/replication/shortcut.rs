@@ -83,36 +83,7 @@ impl Forecast<'_> {
     }
 
     fn by_leader(&self, pair: Pair, gateway: NodeId) -> Duration {
-        self.commit(pair) + self.one_way(self.cx.me, gateway) + self.hop(gateway)
-    }
-
-    fn is_tight(&self, gateway: NodeId) -> bool {
-        roster::site(&self.cx.map, gateway).is_some_and(|it| self.cx.is_tight(it, self.cx.site()))
-    }
-
-    fn hop(&self, gateway: NodeId) -> Duration {
-        let is_tight = roost_types::trial!("HOPALL", 0) > 0 || self.is_tight(gateway);
-        Duration::from_micros(if is_tight { roost_types::trial!("HOP", 0) } else { 0 })
-    }
-
-    /// Those of the followers that are asked anyway who should report to the gateway.
-    pub fn reporters(&self, gateway: NodeId, pair: Pair, racers: &Racers) -> Racers {
-        let mut all = racers.clone();
-        all.extend(pair.into_iter().filter(|it| !racers.contains(it)));
-        let (tight, slack) = (roost_types::trial!("NT", 4) as usize, roost_types::trial!("NS", 4) as usize);
-        if all.len() <= tight.min(slack) {
-            return all;
-        }
-        let Self { cx, peers, followers, .. } = *self;
-        let heard = |node| {
-            let waited = followers.get(node).map_or(Duration::ZERO, |it| it.waited(cx.now.instant));
-            peers.latency(cx, node).max(waited).saturating_sub(self.one_way(node, cx.me)) + self.one_way(node, gateway)
-        };
-        let mut ways = SmallVec::<[_; MEMBERS]>::from_iter(all.iter().map(|&it| (heard(it), it)));
-        ways.sort_unstable();
-        let is_tight = ways[1].0 + self.one_way(gateway, cx.me) >= Duration::from_micros(roost_types::trial!("TIGHT", 5500));
-        let limit = ways[1].0 + Duration::from_micros(roost_types::trial!("BEHIND", 99000));
-        ways.iter().take(if is_tight { tight } else { slack }).filter(|it| it.0 <= limit).map(|it| it.1).collect()
+        self.commit(pair) + self.one_way(self.cx.me, gateway)
     }
 
     fn is_near(&self, gateway: NodeId) -> bool {
@@ -127,7 +98,7 @@ impl Forecast<'_> {
             return None;
         }
         let mut able = followers.ranked(cx, peers, state.log());
-        let by_leader = able.get(QUORUM - 2)?.0 + self.one_way(cx.me, gateway) + self.hop(gateway);
+        let by_leader = able.get(QUORUM - 2)?.0 + self.one_way(cx.me, gateway);
         for (time, node) in &mut able {
             *time = time.saturating_sub(self.one_way(*node, cx.me)) + self.one_way(*node, gateway);
         }
@@ -285,17 +256,11 @@ impl Shortcuts {
         {
             host.storage.hurry(cx.now.instant + time);
         }
-        if roost_types::trial!("UE", 0) > 0 && due.iter().any(|it| !it.reporters.are_asked() && forecast.is_tight(it.gateway)) {
-            host.outbox.push(ReplicaOutput::Hurry);
-        }
-        for it in &mut due {
-            it.reporters.wanted = forecast.reporters(it.gateway, it.reporters.pair, racers);
-        }
         for of_entry in due.chunk_by_mut(|one, next| one.index == next.index) {
             let index = of_entry[0].index;
             for follower in followers.iter() {
                 let enlist = |it: &mut &mut Shortcut| {
-                    it.reporters.enlist(follower, is_late).then_some(it.gateway)
+                    it.reporters.enlist(follower, racers, is_late).then_some(it.gateway)
                 };
                 let gateways =
                     SmallVec::<[_; 16]>::from_iter(of_entry.iter_mut().filter_map(enlist));

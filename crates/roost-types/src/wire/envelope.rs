@@ -103,7 +103,6 @@ impl Envelope {
         match &self.content {
             Content::Message(Message::CommitNews(news)) => news.max_delay(),
             Content::Message(Message::Residents(message)) => message.max_delay(),
-            Content::Message(Message::Snapshot(super::SnapshotMessage::News { .. })) => Duration::from_micros(crate::trial!("NEWS", 0)),
             _ => Duration::ZERO,
         }
     }

@@ -64,10 +64,10 @@ impl Lender {
         let Some(mut loan) = self.loan.try_lock() else { return };
         // No test can count on filling a driver, so in their builds the links also move at random.
         let is_drill = cfg!(debug_assertions) && fastrand::u8(..8) == 0;
-        if links.is_some() && (driver >= roost_core::trial!("FULL", (FULL * 100.0) as u64) as f64 / 100.0 || is_drill) {
+        if links.is_some() && (driver >= FULL || is_drill) {
             *loan = Loan { links: links.take(), ..Loan::default() };
             self.port.wake();
-        } else if loan.busy.take_if(|thread| driver + *thread < roost_core::trial!("FITS", (FITS_IN_ONE * 100.0) as u64) as f64 / 100.0).is_some() {
+        } else if loan.busy.take_if(|thread| driver + *thread < FITS_IN_ONE).is_some() {
             let (links, mut orders) =
                 (links.insert(loan.links.take().expect("it was busy with them")), VecDeque::new());
             links.move_to_this_thread();

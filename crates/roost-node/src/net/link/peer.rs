@@ -39,7 +39,6 @@ pub struct Link {
     pub failures: u32,
     /// It has carried heartbeats or votes.
     pub keeps_leases: bool,
-    pub has_entries: bool,
     /// When the messages that are being read arrive, if the peer says so.
     pub arrival: Option<Instant>,
     /// Frames that skip the queues and the emulator.
@@ -62,7 +61,6 @@ impl Link {
             dial_at: Some(now),
             failures: 0,
             keeps_leases: false,
-            has_entries: false,
             arrival: None,
             control: Vec::new(),
             rtts: VecDeque::new(),

@@ -345,9 +345,6 @@ impl LinkSet {
         encoded.clear();
         if frame::encode(&frame, &mut encoded) {
             self.queue(now, peer, queue_for(message, encoded.len()), &encoded);
-            if message.between_members().is_some_and(|it| it.priority() == Priority::Request) {
-                self.link(peer, now).has_entries = true;
-            }
         } else {
             self.node.metrics.messages_dropped.add(1);
         }
@@ -400,15 +397,7 @@ impl LinkSet {
         touched.sort_unstable();
         touched.dedup();
         // A commit waits for these, and the others' writes would hold them up.
-        if roost_core::trial!("ORDER", 0) == 0 {
-            touched.sort_by_key(|peer| !self.links.get(peer).is_some_and(|link| link.keeps_leases));
-        } else {
-            touched.retain(|peer| self.links.contains_key(peer));
-            touched.sort_by_cached_key(|peer| {
-                let link = self.links.get_mut(peer).unwrap();
-                std::cmp::Reverse((std::mem::take(&mut link.has_entries), link.path.rtt))
-            });
-        }
+        touched.sort_by_key(|peer| !self.links.get(peer).is_some_and(|link| link.keeps_leases));
         touched.drain(..).for_each(|peer| self.write(now, peer));
         self.touched = touched;
         if self.queued_bytes >= self.max_queued_bytes / 2 {
