@@ -7,7 +7,10 @@
 //! Nothing is dropped. Only packets wait: a resting node still takes all that comes, passes calls to
 //! its shard threads, and [starts syncs and answers](crate::Node::start_sync_and_answer).
 //!
-//! A follower's reports wait for a sync and then for a batch. So if a sync ends about when the rest
+//! A [tight](Context::is_tight) write cannot afford three rests. So its call, its entry and its reports
+//! are *urgent*, and [leave in a rest](crate::Node::rest). A full driver has no rests, and so sends no more.
+//!
+//! A follower's other reports wait for a sync and then for a batch. So if a sync ends about when the rest
 //! would, the rest ends with it.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
@@ -20,8 +23,6 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::cluster::ClusterMap;
-use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
 use crate::Node;
@@ -35,6 +36,8 @@ const LONGEST: Duration = Duration::from_micros(640);
 const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(440);
 /// A rest is shortened or lengthened by this part of it at most, to end with a sync.
 const PLAY: u32 = 4;
+/// The least time between a link's last packet and an urgent one.
+pub(crate) const URGENT_GAP: Duration = Duration::from_micros(125);
 /// A node is busy once it is this far ahead of its packets' spacing, so that a burst is not slowed.
 const BURST: Duration = SPACING.saturating_mul(40);
 
@@ -68,6 +71,11 @@ impl Cadence {
     /// messages are in. A node that runs its own turns seals their writes only later, and one sync
     /// serves both.
     pub fn answers_early(&self) -> bool {
+        self.has_shard_threads
+    }
+
+    /// Whether a client or a shard thread wakes a resting driver, which may then have something urgent.
+    pub fn listens_in_rests(&self) -> bool {
         self.has_shard_threads
     }
 
@@ -117,12 +125,6 @@ impl Cadence {
             (self.rest_ends, self.play) = (began + rest, rest / PLAY);
         }
     }
-}
-
-/// The round trip to the node's second-nearest site, which each of its commits takes.
-pub fn commit_rtt(map: &ClusterMap, me: NodeId) -> Duration {
-    let site = map.node(me).site;
-    map.site(site).nearest.get(1).map(|&second| map.rtt(site, second)).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use roost_types::time::{ClockSetting, Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
 use roost_types::{Context, Counters};
 
+use crate::cadence::URGENT_GAP;
 use crate::io::{Input, Output};
 use crate::knobs::Knobs;
 use crate::outbox::Outbox;
@@ -45,8 +46,7 @@ pub struct Start {
 /// 3. [`flush`](Self::flush), and act on the outputs. All since the last flush is one batch: one
 ///    log entry for each shard, one packet for each peer and one sync.
 /// 4. Rest for as long as the [cadence](crate::cadence) says, with only step 1, each time followed by
-///    [`start_sync_and_answer`](Self::start_sync_and_answer). Then wait for an input, or until
-///    [`wake_at`](Self::wake_at).
+///    [`rest`](Self::rest). Then wait for an input, or until [`wake_at`](Self::wake_at).
 ///
 /// Those steps also step the node's one [runner](crate::runner). A driver that has
 /// [taken the runners](Self::take_runners) steps them itself, and carries their
@@ -275,6 +275,23 @@ impl Node {
         self.unsynced.release(&mut self.cx, &mut self.out, &self.shards);
         self.settle();
         self.shards.flush(&mut self.cx);
+        self.route_raft_outputs();
+        self.router.flush(&mut self.cx);
+        self.hand_over(outputs);
+    }
+
+    /// Ends a round in a rest: sends what [tight](Context::is_tight) writes wait for, starts any sync and
+    /// answers. A node that runs its own turns has no time for more packets.
+    pub fn rest(&mut self, outputs: &mut Vec<Output>) {
+        if self.own_runner.is_none() && !self.cx.must_spare_network() {
+            self.shards.flush_urgent(&mut self.cx, URGENT_GAP);
+            self.route_raft_outputs();
+            self.router.flush_urgent(&mut self.cx, URGENT_GAP);
+        }
+        self.start_sync_and_answer(outputs);
+    }
+
+    fn route_raft_outputs(&mut self) {
         let Self { out, shards, router, .. } = self;
         for (gateway, news) in shards.outputs().commit_news.drain(..) {
             out.post(Address::Node(gateway), Message::CommitNews(news));
@@ -282,8 +299,6 @@ impl Node {
         shards.outputs().messages.drain(..).for_each(|(to, message)| router.replicate(to, message));
         out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
         self.settle();
-        self.router.flush(&mut self.cx);
-        self.hand_over(outputs);
     }
 
     /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for

@@ -414,6 +414,9 @@ impl<'t> Owner<'t> {
         state.broadcasts.flush(txn);
         state.objects.evict_idle_objects(txn);
         let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.cx, txn.log()) };
+        if let Some(open) = txn.log().open_entry() {
+            state.output.join_open_entry(open, seen.committed);
+        }
         state.output.take_read_shortcuts(|gateway| txn.try_read_shortcut(gateway));
         state.output.call_roll(|| txn.call_roll());
         state.output.pass_called(seen.unanswered);

@@ -338,6 +338,13 @@ impl Shards {
         }
     }
 
+    /// Stamps and sends what waits, if any of it is urgent and nothing has left within the `gap`.
+    pub fn flush_urgent(&mut self, cx: &mut Context, gap: Duration) {
+        if self.hub.batch.is_urgent && cx.now.instant - self.hub.view.flushed_at >= gap {
+            self.hub.flush_messages(cx);
+        }
+    }
+
     /// Its preamble sums up every record that has been logged, so no runner may be in a step.
     fn checkpoint(&mut self, cx: &mut Context) {
         let states = self.replicas.values().map(|replica| &replica.member().state);

@@ -365,10 +365,11 @@ impl Sim {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
         let rested = machine.clock.time_of(process.cadence.rests_until());
+        let is_heard = |it: &Arrival| process.cadence.listens_in_rests() || it.is_heard_in_a_rest();
         let wanted =
             match (process.unsent.is_empty(), process.inbox.is_empty() && !process.owes_flush) {
                 (false, _) => self.now,
-                (true, false) if process.inbox.iter().any(Arrival::is_heard_in_a_rest) => self.now,
+                (true, false) if process.inbox.iter().any(is_heard) => self.now,
                 (true, false) => rested,
                 (true, true) => machine.clock.time_of(process.node.wake_at()).max(rested),
             };
@@ -397,7 +398,9 @@ impl Sim {
         let mut outputs = Vec::new();
         process.cadence.follow_sync(&process.node);
         let is_resting = now.instant < process.cadence.rests_until();
-        if is_resting || had_input && process.cadence.answers_early() {
+        if is_resting {
+            process.node.rest(&mut outputs);
+        } else if had_input && process.cadence.answers_early() {
             process.node.start_sync_and_answer(&mut outputs);
         }
         work.hand_offs += self.post_parcels(id);

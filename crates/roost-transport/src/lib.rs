@@ -99,6 +99,8 @@ pub struct Links {
     links: Map<NodeId, LinkEntry>,
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
+    /// Those of them whose open packets are urgent.
+    urgent: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     breaks: VecDeque<Break>,
     /// Silent peers that have been heard again.
@@ -133,6 +135,7 @@ impl Links {
             start: StartId(cx.random.u64(..)),
             links: Map::default(),
             touched: Vec::new(),
+            urgent: Vec::new(),
             timers: BTreeSet::new(),
             breaks: VecDeque::new(),
             returns: VecDeque::new(),
@@ -150,6 +153,12 @@ impl Links {
     pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, max_delay: Duration) {
         let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
         link.send(cx, out, envelope, max_delay);
+    }
+
+    /// As [`Self::send`], but its packet may also leave in a [`Self::flush_urgent`].
+    pub fn send_urgently(&mut self, cx: &Context, peer: NodeId, envelope: Envelope) {
+        self.send(cx, peer, envelope, Duration::ZERO);
+        self.urgent.extend((!self.urgent.contains(&peer)).then_some(peer));
     }
 
     /// It leaves in the next flush, by the link's path.
@@ -269,6 +278,20 @@ impl Links {
         self.reporter.tick(cx, &mut self.shared.budget);
     }
 
+    /// Sends replication, and each urgent packet whose link has sent none within the `gap`. The caller
+    /// must take those before it flushes again, and owes a whole flush.
+    pub fn flush_urgent(&mut self, cx: &mut Context, gap: Duration) {
+        self.route_replication(cx);
+        self.urgent.retain(|peer| {
+            let link = &mut self.links.get_mut(peer).expect("it has been sent to").link;
+            let must_wait = cx.now.instant - link.sent_at() < gap;
+            if !must_wait {
+                link.flush(cx, &mut self.outgoing, false, &mut self.shared);
+            }
+            must_wait
+        });
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
         self.route_replication(cx);
         self.pacer.hold_and_release(cx, &mut self.outgoing);
@@ -284,6 +307,7 @@ impl Links {
             next += 1;
         }
         self.touched.clear();
+        self.urgent.clear();
         if is_network_full {
             // What goes by a relay waits here, for less long than a link would.
             self.pacer.hold_and_release(cx, &mut self.outgoing);

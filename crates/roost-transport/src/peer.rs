@@ -219,6 +219,10 @@ impl Link {
         }
     }
 
+    pub fn sent_at(&self) -> Instant {
+        self.last_sent.1
+    }
+
     pub fn was_used_within(&self, now: Instant, span: Duration) -> bool {
         self.used_at.is_some_and(|at| now < at + span)
     }

@@ -3,6 +3,7 @@
 //! A thread that leads shards has a [fork](Context::fork) of the node's, which it keeps up to date
 //! with [`NodeView`]s.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,10 @@ use crate::wire::objects::EntryStamp;
 use crate::{Counters, KnownDeploy};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
+
+/// A write whose two round trips take this long misses 10 ms if it waits at each node. So it is worth
+/// packets of its own, where a quicker one has time to spare and a slower one would gain little.
+const TIGHT: Range<Duration> = Duration::from_millis(6)..Duration::from_millis(12);
 
 pub struct Context {
     pub cluster: ClusterId,
@@ -158,5 +163,10 @@ impl Context {
     /// The round trip between two sites as it is now, round any slow link nearby.
     pub fn measured_rtt(&self, a: SiteId, b: SiteId) -> Duration {
         self.distances.rtt(&self.map, a, b)
+    }
+
+    /// Whether a write from the one site to an owner in the other is *tight*, with little of 10 ms left.
+    pub fn is_tight(&self, gateway: SiteId, owner: SiteId) -> bool {
+        TIGHT.contains(&(self.measured_rtt(gateway, owner) + self.map.commit_rtt(owner)))
     }
 }

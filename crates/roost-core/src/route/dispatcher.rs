@@ -17,7 +17,7 @@ use roost_types::request::{Delivery, Verdict};
 use roost_types::time::Instant;
 use roost_types::wire::envelope::{Content, Envelope, LeaderLookup, answering_shard};
 use roost_types::wire::packet::Datagram;
-use roost_types::wire::raft::ShardMessage;
+use roost_types::wire::raft::{CommitNews, ShardMessage};
 use roost_types::wire::{Address, Message};
 
 use super::balance::Balance;
@@ -423,6 +423,9 @@ impl Dispatcher {
         }
         let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
+        if is_urgent(cx, &envelope) {
+            return self.links.send_urgently(cx, next, envelope);
+        }
         let max_delay = envelope.max_delay();
         self.links.send(cx, next, envelope, max_delay);
     }
@@ -452,6 +455,20 @@ fn is_home_served(cx: &Context, shards: &Shards, delivery: &Delivery) -> bool {
     let home = site.and_then(|site| cx.map.home_shard(site, &delivery.request.object));
     home.is_some_and(|home| shards.is_served(home, cx.now.instant))
         && delivery.is_stamped_near(cx.now.wall) != Some(false)
+}
+
+/// Whether it is a [tight](Context::is_tight) write, or a report that such a call waits for.
+fn is_urgent(cx: &Context, envelope: &Envelope) -> bool {
+    let target = || cx.map.node(envelope.target).site;
+    match &envelope.content {
+        Content::Message(Message::Delivery(call)) => {
+            call.request.operation.writes() && cx.is_tight(cx.site(), target())
+        }
+        Content::Message(Message::CommitNews(CommitNews::Synced { entry, .. })) => {
+            cx.map.has_shard(entry.shard) && cx.is_tight(target(), cx.map.shard_site(entry.shard))
+        }
+        _ => false,
+    }
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

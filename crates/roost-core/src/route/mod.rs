@@ -277,6 +277,11 @@ impl Router {
         self.dispatcher.links.drain_outgoing()
     }
 
+    /// As [`roost_transport::Links::flush_urgent`].
+    pub fn flush_urgent(&mut self, cx: &mut Context, gap: Duration) {
+        self.dispatcher.links.flush_urgent(cx, gap);
+    }
+
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
         self.dispatcher.on_batch(cx.now.instant);

@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use keeper_thread::KeeperThread;
 use load::LoadMeter;
 use roost_core::Node;
-use roost_core::cadence::{Cadence, commit_rtt};
+use roost_core::cadence::Cadence;
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
@@ -143,12 +143,14 @@ impl Driver {
         self.core_due.max(self.cadence.rests_until())
     }
 
-    /// Sends what is queued, and arranges to be woken. In a rest no client or shard thread wakes it.
+    /// Sends what is queued, and arranges to be woken.
     fn wait(&mut self, cx: &mut Context<'_>) {
         let links_due = self.links.transmit();
-        let round_due = match clock::instant() < self.cadence.rests_until() {
-            true => self.cadence.rests_until(),
-            false if self.node.inbox.poll_events(cx).is_ready() => Instant::default(),
+        let is_resting = clock::instant() < self.cadence.rests_until();
+        let listens = !is_resting || self.cadence.listens_in_rests();
+        let round_due = match listens && self.node.inbox.poll_events(cx).is_ready() {
+            true => Instant::default(),
+            false if is_resting => self.cadence.rests_until(),
             false => self.core_due,
         };
         // Entering the runtime after turns swallows the wake-ups that came during them.
@@ -181,11 +183,16 @@ impl Driver {
         self.shards.post(now.instant, core.take_parcels());
         self.cadence.follow_sync(core);
         self.is_resting = clock::instant() < self.cadence.rests_until();
-        if self.is_resting || self.cadence.answers_early() {
+        if self.is_resting {
+            core.rest(&mut self.outputs);
+            self.act_on_outputs(now.instant, core);
+            return None;
+        }
+        if self.cadence.answers_early() {
             core.start_sync_and_answer(&mut self.outputs);
             self.act_on_outputs(now.instant, core);
         }
-        if self.is_resting { None } else { core.next_turn(now).map(Pause::Turns) }
+        core.next_turn(now).map(Pause::Turns)
     }
 
     fn handle_inputs(&mut self, now: Now, core: &mut Node) {
@@ -229,7 +236,7 @@ impl Driver {
         self.inputs.extend(self.disks.take_event().map(Input::Disk));
         let now = clock::now();
         self.handle_inputs(now, core);
-        let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
+        let commit_rtt = || core.context().map.commit_rtt(core.context().site());
         let has_request = std::mem::take(&mut self.has_request);
         let stays_open = has_request && self.cadence.stays_open(began, now.instant, commit_rtt());
         if stays_open {

@@ -1,7 +1,7 @@
 //! Holds whatever would leave an object until every write that it may have seen is durable.
 //!
-//! An answer that committed nothing itself also waits for a roll call that began after its turn. If
-//! the leader steps down, each held request is told exactly what is known of it.
+//! An answer that committed nothing itself also waits for a roll call that began after its turn, or for
+//! an entry that was sealed after it. If the leader steps down, each held request is told exactly what is known of it.
 //!
 //! A reply with a shortcut leaves sooner, as a provisional one, and its gateway holds it instead.
 //! There is one shortcut for the wait for an entry, and one for the wait for a roll call.
@@ -42,6 +42,13 @@ pub struct HeldReply {
 }
 
 impl HeldReply {
+    fn is_answer(&self) -> bool {
+        matches!(
+            self.verdict,
+            Verdict::Answered { .. } | Verdict::ReadBy { .. } | Verdict::AnsweredAfter { .. }
+        )
+    }
+
     /// Also returns its gateway, which shows it to no client until any condition is met.
     fn into_message(
         self,
@@ -141,6 +148,14 @@ impl OutputGate {
         }
     }
 
+    /// Each new answer that logged nothing, but waits for a commit anyway, waits for the `open` entry in
+    /// place of a roll call. That entry is sent after its turn, so its commit proves as much.
+    pub fn join_open_entry(&mut self, open: LogIndex, committed: LogIndex) {
+        let joins =
+            self.uncalled.extract_if(.., |(until, it)| *until > committed && it.is_answer());
+        self.new_answers.extend(joins.map(|(_, reply)| (open, reply)));
+    }
+
     /// Asks for a shortcut for the roll call of each new answer that logged nothing. Comes before
     /// [`Self::call_roll`] and [`Self::take_shortcuts`].
     pub fn take_read_shortcuts(
@@ -148,10 +163,7 @@ impl OutputGate {
         mut try_shortcut: impl FnMut(NodeId) -> Option<(RollCall, Condition)>,
     ) {
         let takes_shortcut = |(_, reply): &mut (LogIndex, Box<HeldReply>)| {
-            if matches!(
-                reply.verdict,
-                Verdict::Answered { .. } | Verdict::ReadBy { .. } | Verdict::AnsweredAfter { .. }
-            ) {
+            if reply.is_answer() {
                 reply.read_shortcut = try_shortcut(reply.to.gateway);
             }
             self.called_at_gateways.extend(reply.read_shortcut.map(|(call, _)| (call, reply.to)));
@@ -388,6 +400,21 @@ mod tests {
             gate.send_provisional(&mut out, NOW, ENTRY, condition);
             gate.release(&mut out, NOW, SENDER, committed);
             assert_eq!(sent(&mut out), released);
+        }
+    }
+
+    #[test]
+    fn an_answer_that_logged_nothing_may_wait_for_the_open_entry_in_place_of_a_roll_call() {
+        let open = ENTRY.next();
+        for (committed, messages) in [(ENTRY, ["not leader"]), (open, ["answer"])] {
+            let (mut gate, mut out) = gate_with_answer(false);
+            gate.join_open_entry(open, BEFORE);
+            gate.call_roll(|| panic!("it needs no roll call"));
+            gate.take_shortcuts(|_, _| false);
+            gate.release(&mut out, NOW, SENDER, ENTRY);
+            assert!(sent(&mut out).is_empty(), "what it saw was sent before its turn");
+            gate.close(&mut out, NOW, SENDER, committed, None);
+            assert_eq!(sent(&mut out), messages);
         }
     }
 

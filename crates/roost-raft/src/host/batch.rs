@@ -27,6 +27,8 @@ pub struct RaftOutputs {
 #[derive(Default)]
 pub struct MessageBatch {
     pub outputs: RaftOutputs,
+    /// A tight call waits for one of the messages.
+    pub is_urgent: bool,
     /// A node has few peers, so this is searched from end to end.
     outgoing: Vec<OpenMessage>,
     /// Each waits for its record to be synced.
@@ -68,6 +70,7 @@ impl MessageBatch {
         while let Some((_, to, message)) = self.held.pop_front_if(|(seq, ..)| *seq <= synced) {
             self.send(to, message);
         }
+        self.is_urgent = false;
         let from = SendStamp { incarnation: cx.incarnation, at: cx.now.instant };
         for OpenMessage { to, ping, messages, .. } in self.outgoing.drain(..) {
             if roster::is_present(&cx.map, to) {

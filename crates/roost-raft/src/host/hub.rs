@@ -66,6 +66,7 @@ impl Hub {
                     batch.send_once_synced(seq, to, message);
                 }
                 ReplicaOutput::TellGateway(to, news) => batch.outputs.commit_news.push((to, news)),
+                ReplicaOutput::Hurry => batch.is_urgent = true,
                 ReplicaOutput::Observed(at, node, observation) => {
                     peers.observe(at, node, observation, || batch.ping(node));
                 }

@@ -30,6 +30,8 @@ pub enum ReplicaOutput {
     /// The message must not leave before this record is on disk.
     SendOnceSynced(RecordSeq, NodeId, RaftMessage),
     TellGateway(NodeId, CommitNews),
+    /// A tight call waits for what it sends in this step.
+    Hurry,
     Observed(Instant, NodeId, Observation),
     Event(ShardEvent),
     Abandoned(Box<AbandonedWrites>),

@@ -256,6 +256,11 @@ impl Peers {
         usual + (usual / 4 + jitter * 4).clamp(MIN_SLACK, MAX_SLACK)
     }
 
+    /// Whether its acks stray so far that one which is late cannot be told from the others in time.
+    pub fn is_unsteady(&self, cx: &Context, node: NodeId) -> bool {
+        self.ack_timeout(cx, node) >= self.latency(cx, node) + MAX_SLACK
+    }
+
     /// Whether the node has lately gone down again and again, so that another is the better choice.
     pub fn keeps_failing(&self, now: Instant, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.outages.are_frequent(now))

@@ -141,6 +141,11 @@ impl<'a> Leader<'a> {
         self.member.state.log().last_index()
     }
 
+    /// The index that the open entry will have, if anything has been written to it.
+    pub fn open_entry(&self) -> Option<LogIndex> {
+        self.leadership.open_bytes.map(|_| self.sealed().next())
+    }
+
     /// Has followers tell the gateway when they have synced the entry, if that would save time.
     pub fn try_shortcut(&mut self, cx: &Context, index: LogIndex, gateway: NodeId) -> bool {
         self.leadership.wake();

@@ -196,11 +196,16 @@ impl Replica {
     }
 
     pub fn on_synced(&mut self, cx: &Context, host: &mut Host<'_>) {
-        if self.member.on_synced(cx, host)
-            && let Role::Leading(leadership) = &mut self.role
-        {
-            leadership.wake();
-            leadership.advance_commit(cx, host, &mut self.member);
+        if !self.member.on_synced(cx, host) {
+            return;
+        }
+        match &mut self.role {
+            Role::Leading(leadership) => {
+                leadership.wake();
+                leadership.advance_commit(cx, host, &mut self.member);
+            }
+            Role::Following(follower) => follower.report(cx, host, &self.member),
+            Role::Waiting { .. } | Role::Campaigning(_) => {}
         }
     }
 

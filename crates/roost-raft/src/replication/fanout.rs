@@ -5,10 +5,9 @@
 //! gateways. If the commit is late, everyone gets everything, and the follower that was late is no
 //! longer among the fastest.
 //!
-//! A shard that other sites keep busy has all its near followers *race* instead, and
-//! the first two count. Its node then sends each of them a packet in most batches anyway, and they
-//! sync all the time. At lower rates a race would cost half as many packets again.
-//! There only a request with no time for a second try has a race, of three.
+//! Where one that is late would cost too much, three followers *race*, and the first two count. That
+//! takes a quarter more packets. It is done for a request with no time for a second try, and in a
+//! busy shard whose fastest two are unsteady. See journal/urgent-packets.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,7 +28,7 @@ use crate::timing::{RequestPace, RequestRate};
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
-/// Followers race while other sites' requests come faster than this. A node leads about four shards.
+/// A shard is busy while other sites' requests come faster than this. A node leads about four shards.
 const RACING: RequestPace = RequestPace { gap: Duration::from_millis(4), burst: 50 };
 /// A follower that is so much slower than the second-fastest would seldom win.
 const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
@@ -111,15 +110,13 @@ impl Fanout {
             return Racers::new();
         }
         let ranked = followers.ranked(cx, peers, log);
-        if !is_busy {
-            return gateways
-                .iter()
-                .filter_map(|&it| race_of_three(cx, it, &ranked))
-                .flatten()
-                .collect();
+        let fastest = is_busy.then(|| race_of_the_unsteady(cx, peers, &ranked)).flatten();
+        let races = gateways.iter().filter_map(|&it| race_of_three(cx, it, &ranked)).chain(fastest);
+        let mut racers = Racers::new();
+        for node in races.flatten() {
+            racers.extend((!racers.contains(&node)).then_some(node));
         }
-        let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
-        ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
+        racers
     }
 
     /// Notes that an entry is about to be appended, and returns when the leader's own copy is
@@ -190,6 +187,17 @@ impl Fanout {
         let uncommitted = state.log().last_index().next().0 - state.commit().next().max(first).0;
         assert_eq!(self.uncommitted.len() as u64, uncommitted, "one for each uncommitted entry");
     }
+}
+
+/// The fastest three of the `able` followers, if either of the first two is unsteady.
+fn race_of_the_unsteady(
+    cx: &Context,
+    peers: &Peers,
+    able: &[(Duration, NodeId)],
+) -> Option<[NodeId; QUORUM]> {
+    let fastest @ [(_, first), (needed, second), (spare, _)] = *able.first_chunk()?;
+    let is_unsteady = [first, second].into_iter().any(|it| peers.is_unsteady(cx, it));
+    (is_unsteady && spare <= needed + OUT_OF_THE_RACE).then(|| fastest.map(|(_, node)| node))
 }
 
 /// The three of the `able` followers that are best placed for the gateway, if it needs a spare one.

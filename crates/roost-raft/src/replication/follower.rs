@@ -185,20 +185,28 @@ impl Follower {
         }
     }
 
-    /// Sends one ack for the whole batch, if it has anything to say. Gateways that wait are told
-    /// the same, if the ack would count.
-    pub fn flush(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) {
-        let (state, confirmed) = (&member.state, member.is_confirmed());
-        let synced = self.verified.min(state.durable());
-        if state.is_whole() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
+    /// Tells the gateways that wait what an ack would say, if it would count.
+    pub fn report(&mut self, cx: &Context, host: &mut Host<'_>, member: &Member) {
+        let state = &member.state;
+        if state.is_whole() && (member.is_confirmed() || Bug::UnconfirmedReport.is_planted()) {
+            let synced = self.synced(state);
             let index = if Bug::ReportBeforeSync.is_planted() { self.verified } else { synced };
             self.owed.send(cx, host, EntryId { shard: state.shard, term: state.term(), index });
         }
+    }
 
+    fn synced(&self, state: &PersistentState) -> LogIndex {
+        self.verified.min(state.durable())
+    }
+
+    /// Sends one ack for the whole batch, if it has anything to say.
+    pub fn flush(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) {
+        self.report(cx, host, member);
+        let (state, confirmed) = (&member.state, member.is_confirmed());
         let cursor = state.cursor().cloned().or_else(|| self.prelude.cursor(state));
         let has = match cursor.map(Box::new) {
             Some(cursor) => FollowerHas::Part(cursor),
-            None if state.is_whole() => FollowerHas::Log(synced),
+            None if state.is_whole() => FollowerHas::Log(self.synced(state)),
             None => FollowerHas::Nothing,
         };
         let news = (has, self.missed.filter(|_| host.storage.takes_copies()), confirmed);

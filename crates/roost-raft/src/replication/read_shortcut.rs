@@ -18,6 +18,7 @@ use super::fanout::Racers;
 use super::followers::{Followers, Pair};
 use super::reporters::{Reporters, Untold, ask_for_reports};
 use super::roll_call::{Asking, RollCall};
+use super::shortcut::Forecast;
 use crate::host::Host;
 use crate::member::Member;
 
@@ -81,10 +82,14 @@ impl ReadShortcuts {
         let mut due = SmallVec::<[_; 16]>::from_iter(
             newest.take_while(|it| is_late || !it.reporters.are_asked()),
         );
+        let forecast = Forecast { cx, peers: host.peers, followers, state: &member.state };
+        due.iter_mut().for_each(|it| {
+            it.reporters.choose(|pair| forecast.reporters(it.gateway, pair, racers))
+        });
         for follower in followers.iter() {
             let mut gateways = SmallVec::<[NodeId; 16]>::new();
             for ReadShortcut { gateway, reporters, .. } in &mut due {
-                if reporters.enlist(follower, racers, is_late) && !gateways.contains(gateway) {
+                if reporters.enlist(follower, is_late) && !gateways.contains(gateway) {
                     gateways.push(*gateway);
                     asking.add(follower.node);
                 }

@@ -17,7 +17,9 @@ use crate::timing::LAZY_DELAY;
 /// Who reports one entry, or one roll call, to one gateway.
 pub struct Reporters {
     pub pair: Pair,
-    /// The pair and any racers, and the other followers too once it is late.
+    /// Two or three, of the pair and any racers.
+    chosen: Racers,
+    /// Those, and the other followers too once it is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
     was_late: bool,
 }
@@ -25,7 +27,7 @@ pub struct Reporters {
 /// How much a gateway needs the leader's word.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
-    /// Only if three reports were lost. On a busy shard the word would cost as much as the replies.
+    /// Only if two reports were lost. On a busy shard the word would cost as much as the replies.
     Hardly,
     /// If one was lost.
     Perhaps,
@@ -35,18 +37,21 @@ pub enum Need {
 
 impl Reporters {
     pub fn new(pair: Pair) -> Self {
-        Self { pair, asked: SmallVec::new(), was_late: false }
+        Self { pair, chosen: Racers::new(), asked: SmallVec::new(), was_late: false }
     }
 
     pub fn are_asked(&self) -> bool {
         !self.asked.is_empty()
     }
 
+    pub fn choose(&mut self, choose: impl FnOnce(Pair) -> Racers) {
+        self.chosen = choose(self.pair);
+    }
+
     /// Returns whether the follower must now be asked.
-    pub fn enlist(&mut self, follower: &FollowerProgress, racers: &Racers, is_late: bool) -> bool {
+    pub fn enlist(&mut self, follower: &FollowerProgress, is_late: bool) -> bool {
         let node = follower.node;
-        let is_wanted =
-            self.pair.contains(&node) || racers.contains(&node) || (is_late && follower.confirmed);
+        let is_wanted = self.chosen.contains(&node) || (is_late && follower.confirmed);
         let is_new = is_wanted && !self.asked.contains(&node);
         self.asked.extend(is_new.then_some(node));
         self.was_late |= is_late;
@@ -57,7 +62,7 @@ impl Reporters {
     pub fn need(&self, has_answered: impl Fn(NodeId) -> bool) -> Need {
         if self.asked.iter().filter(|&&node| has_answered(node)).count() < QUORUM - 1 {
             Need::Surely
-        } else if self.was_late || self.asked.len() < MEMBERS - 1 {
+        } else if self.was_late || self.asked.len() < QUORUM {
             Need::Perhaps
         } else {
             Need::Hardly

@@ -32,8 +32,9 @@ const FAR: Duration = Duration::from_millis(20);
 /// Less than this is lost in the jitter, and not worth two more packets.
 const LEAST_GAIN: Duration = Duration::from_micros(250);
 
-/// A write that is expected to take this long misses 10 ms if a hop or two are late.
-const TIGHT: Duration = Duration::from_micros(6500);
+/// What the fourth hop takes at the leader: a step of its runner, and a wait for the batch. Only a
+/// [tight](Context::is_tight) call is worth more packets for that.
+const LEADERS_PART: Duration = Duration::from_micros(600);
 
 /// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
 const MAX_OWED: usize = 4096;
@@ -86,6 +87,37 @@ impl Forecast<'_> {
         self.commit(pair) + self.one_way(self.cx.me, gateway)
     }
 
+    fn is_tight(&self, gateway: NodeId) -> bool {
+        let site = roster::site(&self.cx.map, gateway);
+        site.is_some_and(|site| self.cx.is_tight(site, self.cx.site()))
+    }
+
+    fn gains(&self, gateway: NodeId, by_shortcut: Duration, by_leader: Duration) -> bool {
+        by_shortcut + LEAST_GAIN <= by_leader
+            || by_shortcut + LEAST_GAIN <= by_leader + LEADERS_PART && self.is_tight(gateway)
+    }
+
+    /// When the gateway hears from a follower whose ack takes `latency`.
+    fn reported_by(&self, (latency, node): (Duration, NodeId), gateway: NodeId) -> Duration {
+        latency.saturating_sub(self.one_way(node, self.cx.me)) + self.one_way(node, gateway)
+    }
+
+    /// Of the followers that the leader asks, the three that are best placed for the gateway.
+    pub fn reporters(&self, gateway: NodeId, pair: Pair, racers: &Racers) -> Racers {
+        let Self { cx, peers, followers, .. } = *self;
+        let mut asked = racers.clone();
+        asked.extend(pair.into_iter().filter(|it| !racers.contains(it)));
+        if asked.len() > QUORUM {
+            let worst = (0..asked.len()).max_by_key(|&nth| {
+                let waited = followers.get(asked[nth]).map(|it| it.waited(cx.now.instant));
+                let latency = peers.latency(cx, asked[nth]).max(waited.unwrap_or_default());
+                self.reported_by((latency, asked[nth]), gateway)
+            });
+            worst.into_iter().for_each(|nth| _ = asked.swap_remove(nth));
+        }
+        asked
+    }
+
     fn is_near(&self, gateway: NodeId) -> bool {
         gateway != self.cx.me && roster::rtt(&self.cx.map, self.cx.me, gateway) <= FAR
     }
@@ -99,26 +131,25 @@ impl Forecast<'_> {
         }
         let mut able = followers.ranked(cx, peers, state.log());
         let by_leader = able.get(QUORUM - 2)?.0 + self.one_way(cx.me, gateway);
-        for (time, node) in &mut able {
-            *time = time.saturating_sub(self.one_way(*node, cx.me)) + self.one_way(*node, gateway);
-        }
+        able.iter_mut().for_each(|it| it.0 = self.reported_by(*it, gateway));
         able.sort_unstable();
         let best @ [.., (by_shortcut, _)] = *able.first_chunk::<{ QUORUM - 1 }>()?;
-        (by_shortcut + LEAST_GAIN <= by_leader).then(|| best.map(|(_, node)| node))
+        self.gains(gateway, by_shortcut, by_leader).then(|| best.map(|(_, node)| node))
     }
 
     fn by_shortcut(&self, pair: Pair, gateway: NodeId) -> Duration {
-        let synced =
-            |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
-        let reports = pair.map(|node| synced(node) + self.one_way(node, gateway));
+        let reports =
+            pair.map(|it| self.reported_by((self.peers.latency(self.cx, it), it), gateway));
         reports.into_iter().fold(TYPICAL_SYNC + self.one_way(self.cx.me, gateway), Duration::max)
     }
 
     /// How long the leader's own sync may wait to be shared with another. To use all of that time
-    /// makes the reply one more message that can be late, which a [`TIGHT`] write cannot afford.
+    /// makes the reply one more message that can be late, which a tight write cannot afford.
     fn time_to_sync(&self, pair: Pair, gateway: NodeId) -> Duration {
-        let (way, back) = (self.one_way(self.cx.me, gateway), self.by_shortcut(pair, gateway));
-        if way + back < TIGHT { back - way } else { Duration::ZERO }
+        match self.is_tight(gateway) {
+            true => Duration::ZERO,
+            false => self.by_shortcut(pair, gateway) - self.one_way(self.cx.me, gateway),
+        }
     }
 
     /// The two fastest followers, and the two that make the longest wait shortest. A wait counts from
@@ -189,7 +220,7 @@ impl Shortcuts {
         let Some([usual, pair]) = pairs else { return false };
         // Followers that have had the entry for a while have synced it, but must still be asked.
         let by_shortcut = forecast.by_shortcut(pair, gateway) + age.saturating_sub(TYPICAL_SYNC);
-        if by_shortcut + LEAST_GAIN > forecast.by_leader(usual, gateway) {
+        if !forecast.gains(gateway, by_shortcut, forecast.by_leader(usual, gateway)) {
             return false;
         }
         match sealed {
@@ -256,11 +287,17 @@ impl Shortcuts {
         {
             host.storage.hurry(cx.now.instant + time);
         }
+        if due.iter().any(|it| !it.reporters.are_asked() && forecast.is_tight(it.gateway)) {
+            host.outbox.push(ReplicaOutput::Hurry);
+        }
+        due.iter_mut().for_each(|it| {
+            it.reporters.choose(|pair| forecast.reporters(it.gateway, pair, racers))
+        });
         for of_entry in due.chunk_by_mut(|one, next| one.index == next.index) {
             let index = of_entry[0].index;
             for follower in followers.iter() {
                 let enlist = |it: &mut &mut Shortcut| {
-                    it.reporters.enlist(follower, racers, is_late).then_some(it.gateway)
+                    it.reporters.enlist(follower, is_late).then_some(it.gateway)
                 };
                 let gateways =
                     SmallVec::<[_; 16]>::from_iter(of_entry.iter_mut().filter_map(enlist));

@@ -224,6 +224,11 @@ impl ClusterMap {
         }
     }
 
+    /// To the site's second-nearest, which each commit of its shards takes.
+    pub fn commit_rtt(&self, site: SiteId) -> Duration {
+        self.site(site).nearest.get(1).map(|&second| self.rtt(site, second)).unwrap_or_default()
+    }
+
     /// The site that the best path goes through, if the direct link is a poor one.
     pub fn relay(&self, from: SiteId, to: SiteId) -> Option<SiteId> {
         let hop = self.next_hops.as_ref()?[usize::from(from.0)][usize::from(to.0)];

@@ -39,6 +39,8 @@ pub struct Link {
     pub failures: u32,
     /// It has carried heartbeats or votes.
     pub keeps_leases: bool,
+    /// Entries have been queued since its last write.
+    pub has_entries: bool,
     /// When the messages that are being read arrive, if the peer says so.
     pub arrival: Option<Instant>,
     /// Frames that skip the queues and the emulator.
@@ -61,6 +63,7 @@ impl Link {
             dial_at: Some(now),
             failures: 0,
             keeps_leases: false,
+            has_entries: false,
             arrival: None,
             control: Vec::new(),
             rtts: VecDeque::new(),

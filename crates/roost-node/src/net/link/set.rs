@@ -1,5 +1,6 @@
 //! The links that one thread serves.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
@@ -345,6 +346,9 @@ impl LinkSet {
         encoded.clear();
         if frame::encode(&frame, &mut encoded) {
             self.queue(now, peer, queue_for(message, encoded.len()), &encoded);
+            if message.between_members().is_some_and(|it| it.priority() == Priority::Request) {
+                self.link(peer, now).has_entries = true;
+            }
         } else {
             self.node.metrics.messages_dropped.add(1);
         }
@@ -383,7 +387,7 @@ impl LinkSet {
 
     /// Writes all that is due, dials where there is no connection, and says when to call again.
     fn write_due(&mut self) -> Instant {
-        let now = clock::instant();
+        let (now, me) = (clock::instant(), self.node.me());
         if now >= self.next_sweep {
             self.close_idle(now);
         }
@@ -396,8 +400,12 @@ impl LinkSet {
         touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now)));
         touched.sort_unstable();
         touched.dedup();
-        // A commit waits for these, and the others' writes would hold them up.
-        touched.sort_by_key(|peer| !self.links.get(peer).is_some_and(|link| link.keeps_leases));
+        // Each write holds up the rest. Many replies wait for an entry, and the furthest have least time.
+        touched.sort_by_cached_key(|&peer| {
+            let (map, link) = (&self.config.map, self.links.get_mut(&peer));
+            let distance = map.find_node(peer).map(|it| map.rtt(map.node(me).site, it.site));
+            Reverse((link.is_some_and(|it| std::mem::take(&mut it.has_entries)), distance))
+        });
         touched.drain(..).for_each(|peer| self.write(now, peer));
         self.touched = touched;
         if self.queued_bytes >= self.max_queued_bytes / 2 {
