@@ -1,4 +1,4 @@
-//! A driver that is full lends its near links to a thread, which has no beat.
+//! A driver that keeps packets waiting lends its near links to a thread, which has no beat.
 //!
 //! Sockets, TLS and encoding are about two fifths of such a driver's work. On a thread they cost each
 //! message two hand-offs, and the node half a core, so any other driver is quicker without it.
@@ -20,15 +20,22 @@ use crate::clock;
 use crate::net::port::LinkPort;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// Of a core.
-const FULL: f64 = 0.9;
+/// What a packet may wait, on average, for the driver's round to end. The hand-offs take about as long.
+/// How busy it is says less, since it fills its spare time with short rounds.
+const LONGEST_WAIT: Duration = Duration::from_micros(70);
+/// A longer round was most likely held up, which another thread would not mend.
+const LONGEST_ROUND: Duration = Duration::from_millis(1);
 /// Of a core, for both threads together. One thread needs about a quarter less, since it is woken less.
-const FITS_IN_ONE: f64 = 1.15;
+const FITS_IN_ONE: f64 = 1.0;
 
 pub struct Lender {
     pub port: Arc<LinkPort>,
     loan: Arc<Mutex<Loan>>,
     meter: BusyMeter,
+    round_began: Instant,
+    /// Half the square of each round's seconds, summed since the last review. Divided by the time since
+    /// then, it is the mean wait.
+    waits: f64,
 }
 
 /// The thread locks it for each round.
@@ -49,25 +56,40 @@ impl Lender {
             let due = borrowed.lock().serve(thread, cx);
             thread.wait(cx, due);
         })?;
-        Ok(Self { port, loan, meter: BusyMeter::default() })
+        Ok(Self { port, loan, meter: BusyMeter::default(), round_began: clock::instant(), waits: 0.0 })
     }
 
-    /// Called by the driver, as often as it likes. It has the `links` unless they are lent.
+    pub fn begin_round(&mut self) {
+        self.round_began = clock::instant();
+    }
+
+    pub fn end_round(&mut self) {
+        let took = (clock::instant() - self.round_began).min(LONGEST_ROUND);
+        self.waits += took.as_secs_f64().powi(2) / 2.0;
+    }
+
+    /// Called by the driver as a round begins. It has the `links` unless they are lent.
     pub fn review(
         &mut self,
         cx: &Context<'_>,
         links: &mut Option<LinkSet>,
         inputs: &mut Vec<Input>,
     ) {
-        let Some(driver) = self.meter.review() else { return };
+        let Some((driver, span)) = self.meter.review(self.round_began) else { return };
+        let wait = std::mem::take(&mut self.waits) / span.as_secs_f64();
+        if trial!("SHOW", 0) > 0 {
+            eprintln!("WAIT {:.0} {driver:.2} {}", wait * 1e6, links.is_some());
+        }
+        let fits = trial!("FITS", (FITS_IN_ONE * 100.0) as u64) as f64 / 100.0;
+        let is_slow = wait * 1e6 >= trial!("WAIT", LONGEST_WAIT.as_micros() as u64) as f64 && driver >= fits * 0.6;
         // A thread that has lost its core in mid-round must not hold the driver up.
         let Some(mut loan) = self.loan.try_lock() else { return };
         // No test can count on filling a driver, so in their builds the links also move at random.
         let is_drill = cfg!(debug_assertions) && fastrand::u8(..8) == 0;
-        if links.is_some() && (driver >= FULL || is_drill) {
+        if links.is_some() && (is_slow || is_drill) {
             *loan = Loan { links: links.take(), ..Loan::default() };
             self.port.wake();
-        } else if loan.busy.take_if(|thread| driver + *thread < FITS_IN_ONE).is_some() {
+        } else if loan.busy.take_if(|thread| driver + *thread < fits).is_some() {
             let (links, mut orders) =
                 (links.insert(loan.links.take().expect("it was busy with them")), VecDeque::new());
             links.move_to_this_thread();
@@ -89,7 +111,7 @@ impl Loan {
         if !std::mem::replace(&mut self.has_moved, true) {
             links.move_to_this_thread();
         }
-        self.busy = self.meter.review().or(self.busy);
+        self.busy = self.meter.review(clock::instant()).map(|(busy, _)| busy).or(self.busy);
         Some(thread.go_round(cx, links))
     }
 }
@@ -101,15 +123,15 @@ struct BusyMeter {
 }
 
 impl BusyMeter {
-    /// Now and then, the share of a core that the calling thread has used since the last time.
-    fn review(&mut self) -> Option<f64> {
-        let now = clock::instant();
+    /// Now and then, the share of a core that the calling thread has used since the last time, and
+    /// how long ago that was.
+    fn review(&mut self, now: Instant) -> Option<(f64, Duration)> {
         if self.last.is_some_and(|(at, _)| now - at < REVIEW_EVERY) {
             return None;
         }
         let has_run = clock::thread_time();
         let (at, had_run) = self.last.replace((now, has_run))?;
         // Another thread may have taken over as the driver, with a clock of its own.
-        Some(has_run.saturating_sub(had_run).div_duration_f64(now - at))
+        Some((has_run.saturating_sub(had_run).div_duration_f64(now - at), now - at))
     }
 }

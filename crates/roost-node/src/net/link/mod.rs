@@ -67,6 +67,7 @@ impl Links {
     /// does not know yet.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
         let first = inputs.len();
+        self.lender.iter_mut().for_each(Lender::begin_round);
         if let Some(lender) = self.lender.as_mut().filter(|_| self.lent_messages.is_empty()) {
             lender.review(cx, &mut self.near, inputs);
         }
@@ -117,6 +118,7 @@ impl Links {
         if lent + far > 0 {
             self.node.metrics.messages_dropped.add((lent + far) as u64);
         }
+        self.lender.iter_mut().for_each(Lender::end_round);
         due
     }
 
