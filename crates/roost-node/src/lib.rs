@@ -34,15 +34,6 @@
 //! | Backup | `control::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
 //! | The watchdog | `exec::turns`, `exec::aside` | Replaces any thread that a turn holds up |
 
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRIAL_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 pub mod admin;
 mod clock;
 pub mod control;

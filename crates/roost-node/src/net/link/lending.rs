@@ -2,7 +2,7 @@
 //!
 //! Sockets, TLS and encoding are about two fifths of such a driver's work. On a thread they cost each
 //! message two hand-offs, and the node half a core, so any other driver is quicker without it.
-//! journal/far-links.md has the figures.
+//! journal/far-links.md and journal/urgent-packets.md have the figures.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,7 +23,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// What a packet may wait, on average, for the driver's round to end. The hand-offs take about as long.
 /// How busy it is says less, since it fills its spare time with short rounds.
 const LONGEST_WAIT: Duration = Duration::from_micros(70);
-/// A longer round was most likely held up, which another thread would not mend.
+/// Of a core. A driver that has used less is slow for want of a core, which another thread would not mend.
+const LEAST_BUSY: f64 = 0.6;
+/// A longer round counts as this, so that one stall moves no link.
 const LONGEST_ROUND: Duration = Duration::from_millis(1);
 /// Of a core, for both threads together. One thread needs about a quarter less, since it is woken less.
 const FITS_IN_ONE: f64 = 1.0;
@@ -56,7 +58,13 @@ impl Lender {
             let due = borrowed.lock().serve(thread, cx);
             thread.wait(cx, due);
         })?;
-        Ok(Self { port, loan, meter: BusyMeter::default(), round_began: clock::instant(), waits: 0.0 })
+        Ok(Self {
+            port,
+            loan,
+            meter: BusyMeter::default(),
+            round_began: clock::instant(),
+            waits: 0.0,
+        })
     }
 
     pub fn begin_round(&mut self) {
@@ -77,11 +85,7 @@ impl Lender {
     ) {
         let Some((driver, span)) = self.meter.review(self.round_began) else { return };
         let wait = std::mem::take(&mut self.waits) / span.as_secs_f64();
-        if trial!("SHOW", 0) > 0 {
-            eprintln!("WAIT {:.0} {driver:.2} {}", wait * 1e6, links.is_some());
-        }
-        let fits = trial!("FITS", (FITS_IN_ONE * 100.0) as u64) as f64 / 100.0;
-        let is_slow = wait * 1e6 >= trial!("WAIT", LONGEST_WAIT.as_micros() as u64) as f64 && driver >= fits * 0.6;
+        let is_slow = wait >= LONGEST_WAIT.as_secs_f64() && driver >= LEAST_BUSY;
         // A thread that has lost its core in mid-round must not hold the driver up.
         let Some(mut loan) = self.loan.try_lock() else { return };
         // No test can count on filling a driver, so in their builds the links also move at random.
@@ -89,7 +93,7 @@ impl Lender {
         if links.is_some() && (is_slow || is_drill) {
             *loan = Loan { links: links.take(), ..Loan::default() };
             self.port.wake();
-        } else if loan.busy.take_if(|thread| driver + *thread < fits).is_some() {
+        } else if loan.busy.take_if(|thread| driver + *thread < FITS_IN_ONE).is_some() {
             let (links, mut orders) =
                 (links.insert(loan.links.take().expect("it was busy with them")), VecDeque::new());
             links.move_to_this_thread();

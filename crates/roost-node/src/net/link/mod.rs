@@ -4,7 +4,7 @@
 //! connection breaks, or to an emulated partition. Every queue is bounded.
 //!
 //! [Far links](roost_core::cluster::ClusterMap::is_far_link) and all handshakes have
-//! [a thread of their own](far). The driver serves the near ones itself, [unless it is full](lending).
+//! [a thread of their own](far). The driver serves the near ones itself, [unless that makes it slow](lending).
 
 mod connect;
 mod early_news;

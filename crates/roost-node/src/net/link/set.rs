@@ -50,7 +50,6 @@ pub struct LinkSet {
     links: HashMap<NodeId, Link>,
     /// The links that the next [`Self::transmit`] must look at, perhaps more than once each.
     touched: Vec<NodeId>,
-    unwritten_since: Option<Instant>,
     /// When to look again at links that hold messages back. It may be in vain by then.
     timers: BTreeSet<(Instant, NodeId)>,
     in_transit: InTransit<PeerMessage>,
@@ -99,7 +98,6 @@ impl LinkSet {
             blocks_seen: 0,
             links: HashMap::default(),
             touched: Vec::new(),
-            unwritten_since: None,
             timers: BTreeSet::new(),
             in_transit: InTransit::default(),
             ready: Arc::default(),
@@ -406,22 +404,10 @@ impl LinkSet {
         touched.sort_by_cached_key(|&peer| {
             let (map, link) = (&self.config.map, self.links.get_mut(&peer));
             let distance = map.find_node(peer).map(|it| map.rtt(map.node(me).site, it.site));
-            if trial!("ORDER", 1) == 0 {
-                return Reverse((link.is_some_and(|it| it.keeps_leases), None));
-            }
             Reverse((link.is_some_and(|it| std::mem::take(&mut it.has_entries)), distance))
         });
-        let (mut left, since) = (touched.into_iter(), self.unwritten_since.take().unwrap_or(now));
-        let most = if self.side == Side::Near && now - since < Duration::from_micros(300) { trial!("SLICE", 999) } else { u64::MAX };
-        let mut writes = 0;
-        while writes < most && let Some(peer) = left.next() {
-            writes += self.write(now, peer);
-        }
-        self.touched = left.collect();
-        if !self.touched.is_empty() {
-            self.unwritten_since = Some(since);
-            return now;
-        }
+        touched.drain(..).for_each(|peer| self.write(now, peer));
+        self.touched = touched;
         if self.queued_bytes >= self.max_queued_bytes / 2 {
             self.queued_bytes = self.links.values().map(|link| link.outbox.bytes()).sum();
         }
@@ -429,13 +415,7 @@ impl LinkSet {
         self.timers.first().map_or(self.next_sweep, |&(at, _)| at.min(self.next_sweep))
     }
 
-    fn write(&mut self, now: Instant, peer: NodeId) -> u64 {
-        let has_any = self.links.get(&peer).is_some_and(|it| it.outbox.oldest().is_some());
-        self.write_to(now, peer);
-        has_any.into()
-    }
-
-    fn write_to(&mut self, now: Instant, peer: NodeId) {
+    fn write(&mut self, now: Instant, peer: NodeId) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         match link.write(now, &self.config, &self.node.exec.blocks, &mut self.write_buffer) {
             Ok(writes) => drop(self.node.metrics.packets_sent.add(writes)),
