@@ -24,7 +24,7 @@
 //! |---|---|---|
 //! | Client | `front`, `exec::local_reads` | Connections, tokens, admission and snapshot reads |
 //! | The driver | `driver`, `net`, `control` | Routing, followed shards, near links and every sync |
-//! | Near links | `net::link::lending` | Those of a driver that is full |
+//! | Near links | `net::link::lending` | Those of a driver that keeps packets waiting |
 //! | Far links | `net::link::far` | All other links, and handshakes with peers |
 //! | Shard | `exec::shard` | Led shards and their turns |
 //! | Copies | `driver::keeper_thread` | Snapshot copies, and their feeds to other nodes |

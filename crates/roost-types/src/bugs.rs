@@ -91,7 +91,7 @@ pub enum Bug {
     ReportsOfAnyTerm,
     /// A gateway lets a read pass on what members said before it was made.
     EarlierPresence,
-    /// A gateway lets a read pass before the entry that it has seen is committed.
+    /// A gateway or a leader lets a read pass before the entry that it has seen is committed.
     UncommittedRead,
     /// A leader proves its committed rows fresh, though a gateway may know of later ones.
     UndatedProof,

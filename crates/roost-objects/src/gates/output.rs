@@ -151,6 +151,7 @@ impl OutputGate {
     /// Each new answer that logged nothing, but waits for a commit anyway, waits for the `open` entry in
     /// place of a roll call. That entry is sent after its turn, so its commit proves as much.
     pub fn join_open_entry(&mut self, open: LogIndex, committed: LogIndex) {
+        let open = if Bug::UncommittedRead.is_planted() { committed } else { open };
         let joins =
             self.uncalled.extract_if(.., |(until, it)| *until > committed && it.is_answer());
         self.new_answers.extend(joins.map(|(_, reply)| (open, reply)));

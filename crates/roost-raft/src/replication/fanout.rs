@@ -7,7 +7,8 @@
 //!
 //! Where one that is late would cost too much, three followers *race*, and the first two count. That
 //! takes a quarter more packets. It is done for a request with no time for a second try, and in a
-//! busy shard whose fastest two are unsteady. See journal/urgent-packets.md.
+//! busy shard whose fastest two are unsteady. All near followers of a hot shard race, since its node
+//! sends each a packet in most batches anyway. See journal/urgent-packets.md.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,7 +30,9 @@ use crate::timing::{RequestPace, RequestRate};
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
 /// A shard is busy while other sites' requests come faster than this. A node leads about four shards.
-const RACING: RequestPace = RequestPace { gap: Duration::from_millis(4), burst: 50 };
+const BUSY: RequestPace = RequestPace { gap: Duration::from_millis(4), burst: 50 };
+/// And hot, from this.
+const HOT: RequestPace = RequestPace { gap: Duration::from_millis(1), burst: 50 };
 /// A follower that is so much slower than the second-fastest would seldom win.
 const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
 
@@ -80,7 +83,8 @@ pub struct Fanout {
     uncommitted: VecDeque<InFlight>,
     /// When to stop relying on two followers alone.
     hedge_at: Option<Instant>,
-    rate: RequestRate,
+    busy: RequestRate,
+    hot: RequestRate,
     /// The nearby sites at which requests have come in since the last flush.
     gateways: SmallVec<[SiteId; 8]>,
 }
@@ -92,7 +96,8 @@ impl Fanout {
         }
         // One from the leader's own site brings no packet that a race could share.
         if site != cx.site() {
-            self.rate.on_request(cx.now.instant, RACING);
+            self.busy.on_request(cx.now.instant, BUSY);
+            self.hot.on_request(cx.now.instant, HOT);
         }
     }
 
@@ -105,16 +110,24 @@ impl Fanout {
         log: &Log,
     ) -> Racers {
         let gateways = std::mem::take(&mut self.gateways);
-        let is_busy = self.rate.exceeds(cx.now.instant, RACING);
+        let is_busy = self.busy.exceeds(cx.now.instant, BUSY);
         if cx.must_spare_network() || !is_busy && gateways.is_empty() {
             return Racers::new();
         }
         let ranked = followers.ranked(cx, peers, log);
-        let fastest = is_busy.then(|| race_of_the_unsteady(cx, peers, &ranked)).flatten();
-        let races = gateways.iter().filter_map(|&it| race_of_three(cx, it, &ranked)).chain(fastest);
-        let mut racers = Racers::new();
-        for node in races.flatten() {
-            racers.extend((!racers.contains(&node)).then_some(node));
+        let is_unsteady = || ranked.iter().take(QUORUM - 1).any(|it| peers.is_unsteady(cx, it.1));
+        let most = match self.hot.exceeds(cx.now.instant, HOT) {
+            true => MEMBERS,
+            false if is_busy && is_unsteady() => QUORUM,
+            false => 0,
+        };
+        let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
+        let fastest = ranked.iter().take(most).filter(|&&(latency, _)| Some(latency) <= limit);
+        let mut racers = Racers::from_iter(fastest.map(|it| it.1));
+        if racers.len() < ranked.len() {
+            for node in gateways.iter().filter_map(|&it| race_of_three(cx, it, &ranked)).flatten() {
+                racers.extend((!racers.contains(&node)).then_some(node));
+            }
         }
         racers
     }
@@ -187,17 +200,6 @@ impl Fanout {
         let uncommitted = state.log().last_index().next().0 - state.commit().next().max(first).0;
         assert_eq!(self.uncommitted.len() as u64, uncommitted, "one for each uncommitted entry");
     }
-}
-
-/// The fastest three of the `able` followers, if either of the first two is unsteady.
-fn race_of_the_unsteady(
-    cx: &Context,
-    peers: &Peers,
-    able: &[(Duration, NodeId)],
-) -> Option<[NodeId; QUORUM]> {
-    let fastest @ [(_, first), (needed, second), (spare, _)] = *able.first_chunk()?;
-    let is_unsteady = [first, second].into_iter().any(|it| peers.is_unsteady(cx, it));
-    (is_unsteady && spare <= needed + OUT_OF_THE_RACE).then(|| fastest.map(|(_, node)| node))
 }
 
 /// The three of the `able` followers that are best placed for the gateway, if it needs a spare one.

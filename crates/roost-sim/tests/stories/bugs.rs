@@ -331,6 +331,24 @@ fn a_read_of_an_entry_that_never_commits() {
     });
 }
 
+/// The same, but the entry has been sent before the read comes. So the read needs a roll call.
+#[test]
+fn a_later_read_of_an_entry_that_never_commits() {
+    catches(Bug::UncommittedRead, "broken by register", |sim, register, owner| {
+        let (gateway, others) = (sim.node("nyc2"), sim.others(&[owner]));
+        get(sim, gateway, register);
+        others.iter().for_each(|&id| sim.hang_disk(id));
+        sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+        sim.run_for(ms(1) / 2);
+        sim.begin(gateway, Ask::new(register, Call::Get));
+        sim.run_for(ms(50));
+        sim.destroy(owner);
+        others.iter().for_each(|&id| sim.restart(id));
+        sim.start(owner);
+        get(sim, gateway, register);
+    });
+}
+
 /// The gateway holds an answer whose entry the next leader replaces, and then hears of that one's.
 #[test]
 fn reports_of_another_term() {

@@ -86,6 +86,42 @@ fn nor_does_it_with_shard_threads() {
 }
 
 #[test]
+fn a_tight_write_waits_for_no_rest() {
+    // A busy metro whose commits take 2 ms, and whose last site is so far from the others.
+    let median_from = |rtt_ms: f64| {
+        let mut world = metros(&[6]);
+        for (from, row) in world.rtt_ms.iter_mut().enumerate() {
+            let rtt = |to: usize| if from.max(to) == 5 { rtt_ms } else { 2.0 };
+            (0..6).filter(|&to| to != from).for_each(|to| row[to] = rtt(to));
+        }
+        let (mut sim, object) = put_object_in(Sim::threaded(Seed(7), &world, 1, 2));
+        let (gateways, furthest) = (Vec::from_iter(sim.nodes()), sim.node("nyc6"));
+        let others = ["nyc2", "nyc3", "nyc4"].map(|site| register_in(&mut sim, site));
+        let (mut sent, mut times) = (BTreeMap::new(), Vec::new());
+        for number in 0..6000 {
+            let gateway = gateways[number % 6];
+            let is_timed = gateway == furthest && number % 30 < 6;
+            let (target, call) = match is_timed {
+                true => (&object, Call::Put { value: 1 }),
+                false => ([&object, &others[0], &others[1], &others[2]][number / 6 % 4], Call::Get),
+            };
+            let client = sim.begin(gateway, Ask::new(target, call));
+            sent.extend(is_timed.then(|| (client, sim.now())));
+            sim.run_for(us(20));
+            for (client, response) in sim.poll_all() {
+                assert!(response.is_some_and(|response| response.answer.is_ok()));
+                times.extend(sent.remove(&client).map(|at| sim.now() - at));
+            }
+        }
+        times.sort();
+        times[times.len() / 2]
+    };
+    // From 4 ms away it is tight.
+    let (nearer, further) = (median_from(3.95), median_from(4.05));
+    assert!(further + us(100) < nearer, "{further:?} against {nearer:?}");
+}
+
+#[test]
 fn a_thread_that_is_charged_for_its_work_can_be_full() {
     let longest_wait = |factor| {
         let (mut sim, object) = with_object();
