@@ -201,32 +201,7 @@ impl Link {
             frame::encode(&Frame::<()>::Ping(now), buffer);
             self.pinged = now;
         }
-        tap(connection.peer.0, buffer);
         connection.write(buffer);
         connection.flush(&mut Context::from_waker(&self.waker))
     }
-}
-
-/// Keeps what is written to links in the folder `ROOST_TAP`, while that has a file named `on`.
-fn tap(peer: u32, bytes: &[u8]) {
-    use std::io::Write;
-    static FOLDER: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("ROOST_TAP").ok());
-    thread_local!(static KEPT: std::cell::RefCell<(Instant, Vec<u8>)> = Default::default());
-    let Some(folder) = &*FOLDER else { return };
-    let now = clock::instant();
-    KEPT.with_borrow_mut(|(since, kept)| {
-        roost_core::codec::encode_into(&(MachineTime::of(now), peer, bytes.len()), kept);
-        kept.extend_from_slice(bytes);
-        if now - *since > Duration::from_millis(20) {
-            if std::fs::exists(format!("{folder}/on")).unwrap_or(false) {
-                let name = std::thread::current().name().unwrap_or("x").to_owned();
-                let path = format!("{folder}/{}.{name}", std::process::id());
-                let file = std::fs::OpenOptions::new().create(true).append(true).open(path);
-                _ = file.and_then(|mut it| it.write_all(kept));
-            }
-            *since = now;
-            kept.clear();
-        }
-    });
 }
