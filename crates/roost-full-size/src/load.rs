@@ -30,6 +30,7 @@ pub struct Load {
     pub browsers: Option<u16>,
     pub loss: Option<Loss>,
     has_slow_machine: bool,
+    is_hot_object: bool,
     /// Further arguments of `roost bench`.
     extras: Vec<String>,
 }
@@ -60,6 +61,7 @@ impl Load {
             browsers: options.browsers,
             loss: options.lose_site,
             has_slow_machine: options.slow_machine.is_some(),
+            is_hot_object: options.hot_object,
             extras,
             ..peak
         })
@@ -91,6 +93,7 @@ impl Load {
             browsers: None,
             loss: None,
             has_slow_machine: false,
+            is_hot_object: false,
             extras: Vec::new(),
         })
     }
@@ -108,13 +111,17 @@ impl Load {
             Some(Loss::Killed) => "site-loss --lose-at=0.5",
             Some(Loss::Silent) => "site-loss --lose-at=0.5 --freeze",
         };
+        let workload = match self.is_hot_object {
+            true => format!("hot-object --fresh-keys --rate={rate}"),
+            false => format!("{workload} --rate={rate} --objects={objects}"),
+        };
         let clients = match self.browsers {
             Some(buyers) => format!("--browsers={buyers}"),
             None => format!("--connections={CONNECTIONS}"),
         };
         let threads = (self.sites / 10).clamp(2, 12);
         let usual = format!(
-            "{workload} --rate={rate} --objects={objects} --seconds={seconds} --warmup={WARMUP_SECONDS} \
+            "{workload} --seconds={seconds} --warmup={WARMUP_SECONDS} \
              --threads={threads} {clients}"
         );
         // `roost bench` refuses an option that is given twice.

@@ -27,6 +27,9 @@ pub struct Options {
     /// A customer's network and traffic: jitter, loss, plain ids, fresh keys and sales that open
     #[arg(long)]
     pub rough: bool,
+    /// In place of the on-sale, every request joins one queue, under a fresh key
+    #[arg(long, conflicts_with_all = ["rough", "objects", "lose_site"], help_heading = "The load")]
+    pub hot_object: bool,
     /// Load the TypeScript on-sale. The nodes are then built with the sandbox
     #[arg(long, conflicts_with_all = ["commit", "fit"])]
     pub typescript: bool,
