@@ -12,7 +12,6 @@ use bytes::Bytes;
 use roost_storage::copier::{Limits, Page};
 use roost_types::ids::Version;
 use roost_types::rows::PackedPatch;
-use roost_types::rows::edit::Edit;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Delta, Head, News, Position, Proof, Update};
 
@@ -21,6 +20,8 @@ use super::outline;
 /// A subscriber that is further behind than this is mended from its outline.
 const HISTORY_AGE: Duration = Duration::from_secs(3);
 const HISTORY_BYTES: usize = 4 << 20;
+/// After one that gained little.
+const MERGES_SKIPPED: u8 = 64;
 
 /// An object's latest deltas: without gaps, and ending at the version on offer.
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub struct History {
     bytes: usize,
     /// The last few as one. Subscribers on the same beat are at the same version.
     merged: Cell<Option<Arc<Delta>>>,
+    merges_to_skip: Cell<u8>,
 }
 
 impl History {
@@ -55,21 +57,28 @@ impl History {
         assert!(self.deltas.back().is_none_or(|(_, last)| Some(last.to) == offered));
     }
 
-    /// As one, so that a row is sent once however often it has changed.
-    fn changes_after(&self, version: Version) -> Option<Arc<Delta>> {
+    /// As one, so that a row is sent once however often it has changed. But large deltas that have few
+    /// rows in common stay apart, since each subscriber of a busy object is at another version, and
+    /// would cost a merge and a compression of its own.
+    fn changes_after(&self, version: Version) -> Vec<Arc<Delta>> {
         let start = self.deltas.partition_point(|(_, delta)| delta.to <= version);
-        let ((_, first), (_, last)) = (self.deltas.get(start)?, self.deltas.back()?);
-        if start + 1 == self.deltas.len() {
-            return Some(Arc::clone(first));
+        let parts = || self.deltas.range(start..).map(|(_, delta)| delta);
+        if parts().len() <= 1 || self.merges_to_skip.get() > 0 {
+            self.merges_to_skip.update(|it| it.saturating_sub(1));
+            return parts().cloned().collect();
         }
-        let (from, to) = (first.from, last.to);
+        let (from, to) = (self.deltas[start].1.from, self.deltas[self.deltas.len() - 1].1.to);
         let merged = self.merged.take().filter(|it| (it.from, it.to) == (from, to));
         let merged = merged.unwrap_or_else(|| {
-            let changes = PackedPatch::merged(self.deltas.range(start..).map(|it| &it.1.changes));
-            Arc::new(Delta { from, to, bytes: changes.edits().map(Edit::size).sum(), changes })
+            let merged = Delta::new(from, to, PackedPatch::merged(parts().map(|it| &it.changes)));
+            let apart: usize = parts().map(|it| it.bytes).sum();
+            if apart >= parts().len() * Delta::LARGE_BYTES && merged.bytes > apart / 3 * 2 {
+                self.merges_to_skip.set(MERGES_SKIPPED);
+            }
+            Arc::new(merged)
         });
         self.merged.set(Some(Arc::clone(&merged)));
-        Some(merged)
+        vec![merged]
     }
 }
 
@@ -118,7 +127,7 @@ impl SubscriberCursor {
                 outline: behind.map(|it| it.outline).unwrap_or_default(),
             },
         };
-        let deltas = Vec::from_iter(history.changes_after(position.version));
+        let deltas = history.changes_after(position.version);
         position.version = position.version.max(head.version);
         if position.unread.is_none() {
             let grown: usize = deltas.iter().map(|delta| delta.bytes).sum();
@@ -139,5 +148,30 @@ impl SubscriberCursor {
         self.position = Some(position);
         let kept = kept.unwrap_or_default();
         News::Rows(Box::new(Update { head: head.clone(), deltas, unread, page, kept, proof }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::rows::Patch;
+
+    use super::*;
+
+    /// In how many deltas each of some subscribers gets four writes of so many bytes to these keys.
+    fn deltas_sent(keys: [&'static str; 4], bytes: usize) -> Vec<usize> {
+        let mut history = History::default();
+        for (key, from) in keys.into_iter().zip(0..) {
+            let changes = (&Patch::default().put(key, vec![0; bytes])).into();
+            history
+                .record(Instant(0), Delta::new(Version(from), Version(from + 1), changes).into());
+        }
+        (0..3).map(|_| history.changes_after(Version(0)).len()).collect()
+    }
+
+    #[test]
+    fn only_large_deltas_that_gain_little_by_a_merge_stay_apart() {
+        assert_eq!(deltas_sent(["a", "b", "c", "d"], Delta::LARGE_BYTES), [1, 4, 4]);
+        assert_eq!(deltas_sent(["a", "b", "a", "b"], Delta::LARGE_BYTES), [1, 1, 1]);
+        assert_eq!(deltas_sent(["a", "b", "c", "d"], 100), [1, 1, 1]);
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use roost_types::collections::Map;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
+use roost_types::wire::snapshot::News;
 
 /// After this many reads within one window, a node asks for the object by name.
 const READS_TO_SUBSCRIBE: u8 = 6;
@@ -89,6 +90,17 @@ pub struct CopyCost {
 impl CopyCost {
     pub fn bytes_at(self, price: ChangePrice) -> usize {
         (self.held_bytes + self.changed_bytes_per_second * price.0) as usize
+    }
+
+    pub fn quote(self) -> News {
+        let (held_bytes, changed) = (self.held_bytes as usize, self.changed_bytes_per_second);
+        News::Quote { held_bytes, changed_bytes_per_second: changed as usize }
+    }
+
+    pub fn raise_to(&mut self, held_bytes: usize, changed_bytes_per_second: usize) {
+        self.held_bytes = self.held_bytes.max(held_bytes as f64);
+        self.changed_bytes_per_second =
+            self.changed_bytes_per_second.max(changed_bytes_per_second as f64);
     }
 
     #[must_use]

@@ -84,6 +84,10 @@ impl Feed {
         self.send(cx, out, &item.object, offer, None, |subscriber| subscriber.node == node);
     }
 
+    pub fn unsubscribe(&mut self, node: NodeId) {
+        self.subscribers.retain(|subscriber| subscriber.node != node);
+    }
+
     /// Tells every subscriber of the offer.
     pub fn push(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, offer: &Offer) {
         self.send(cx, out, object, offer, None, |_| true);
@@ -144,7 +148,7 @@ impl Feed {
                     },
                 ),
             };
-            let message = SnapshotMessage::News { object: object.clone(), news };
+            let message = SnapshotMessage::news(&cx.map, object.clone(), news);
             out.post_snapshot(cx, Address::Node(*node), message);
         }
     }

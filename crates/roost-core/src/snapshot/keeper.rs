@@ -13,7 +13,8 @@ use roost_types::cluster::Regions;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::request::Location;
 use roost_types::time::{Instant, Now};
-use roost_types::wire::snapshot::{News, StreamBatch, StreamMessage, Subscribe};
+use roost_types::wire::packed_batch::PackedNews;
+use roost_types::wire::snapshot::{News, ObjectNews, StreamBatch, StreamMessage, Subscribe};
 use roost_types::{Context, NodeView};
 
 use super::leads::ShardLeads;
@@ -33,6 +34,7 @@ pub enum KeeperMail {
     Stream(StreamMessage),
     Subscribe(Box<Subscribe>),
     News(ObjectKey, News),
+    PackedNews(PackedNews),
     /// A shared object has come to the shard, or is about to.
     Shared(ShardId, ObjectKey),
     /// Another site uses the object than last did.
@@ -127,14 +129,18 @@ impl Keeper {
             KeeperMail::Stream(StreamMessage::Amendment(renewal)) => {
                 publisher.on_renewal(cx, shards, (regions, streamed), renewal, true);
             }
-            KeeperMail::Stream(StreamMessage::Batch(batch)) => self.on_batch(outputs, batch),
-            KeeperMail::Stream(StreamMessage::Packed(batch)) => {
+            KeeperMail::Stream(batch) => {
                 batch.unpack().into_iter().for_each(|batch| self.on_batch(outputs, batch));
             }
             KeeperMail::Subscribe(request) => subscriptions.on_subscribe(cx, out, *request),
             KeeperMail::News(object, news) => {
                 subscriptions.on_news(cx, out, &object, news);
                 updated.push(object);
+            }
+            KeeperMail::PackedNews(packed) => {
+                if let Some(ObjectNews { object, news, .. }) = packed.unpack() {
+                    self.handle(shards, outputs, KeeperMail::News(object, news));
+                }
             }
             KeeperMail::Shared(shard, object) => {
                 publisher.on_shared(cx, shards, regions, (shard, &object))

@@ -68,6 +68,7 @@ impl KeeperPort {
             Read { .. } | Missed(_) | UsedInTurn(..) => (now + DEMAND_WAITS, 0),
             KeeperMail::Stream(message) => (now, message.bytes()),
             KeeperMail::News(_, news) => (now, news.bytes()),
+            KeeperMail::PackedNews(news) => (now, news.body.len()),
             _ => (now, 0),
         };
         self.mail_bytes += bytes.min(MAX_MAIL_BYTES) + MAIL_OVERHEAD_BYTES;

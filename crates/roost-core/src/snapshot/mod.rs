@@ -227,6 +227,9 @@ impl Snapshots {
             (_, SnapshotMessage::News { object, news }) => {
                 self.keeper.post(now, KeeperMail::News(object, news))
             }
+            (_, SnapshotMessage::PackedNews(news)) => {
+                self.keeper.post(now, KeeperMail::PackedNews(news))
+            }
             (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
             (_, SnapshotMessage::Answer { id, answer }) => {
                 self.on_holders_answer(cx, out, (shards, router), id, answer);

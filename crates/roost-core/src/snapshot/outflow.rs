@@ -437,9 +437,9 @@ impl Outflow {
     }
 
     /// Gives the batch with the node that it goes to first.
-    pub fn address(&mut self, now: Instant, batch: StreamBatch) -> (NodeId, StreamMessage) {
-        let message = StreamMessage::Packed(batch.into());
-        let is_direct = self.way.is_direct(now, message.bytes(), message.is_urgent());
+    pub fn address(&mut self, cx: &Context, batch: StreamBatch) -> (NodeId, StreamMessage) {
+        let message = batch.pack(&cx.map);
+        let is_direct = self.way.is_direct(cx.now.instant, message.bytes(), message.is_urgent());
         (if is_direct { self.holder } else { self.distributor }, message)
     }
 

@@ -159,7 +159,7 @@ impl Publisher {
         }
         if renewed.needs_answer {
             let batch = outflow.sealed_batch(cx, shards, sources, true);
-            streamed.push(outflow.address(cx.now.instant, batch));
+            streamed.push(outflow.address(cx, batch));
         }
         if outflow.wants_pages() {
             self.pages.enlist(&(shard, holder));
@@ -222,7 +222,7 @@ impl Publisher {
             && let Some(outflow) = outflows.get_mut(&holder)
             && let Some(batch) = outflow.push(cx, shards, sources, &[object])
         {
-            streamed.push(outflow.address(cx.now.instant, batch));
+            streamed.push(outflow.address(cx, batch));
         }
     }
 
@@ -276,7 +276,7 @@ impl Publisher {
             let cost = self.shards.get_mut(&shard).and_then(|published| {
                 let outflow = published.outflows.get_mut(&holder)?;
                 let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
-                streamed.push(outflow.address(cx.now.instant, batch));
+                streamed.push(outflow.address(cx, batch));
                 Some(cost)
             });
             self.pages.end_turn(&mut cx.scheduler, key, cost);
@@ -299,7 +299,7 @@ impl Publisher {
             if shards.term(shard) != *term {
                 for outflow in std::mem::take(outflows).values_mut().filter(|it| !it.is_empty()) {
                     let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
-                    streamed.push(outflow.address(cx.now.instant, batch));
+                    streamed.push(outflow.address(cx, batch));
                 }
             } else if is_due {
                 outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
@@ -331,7 +331,7 @@ impl Publisher {
                     outflow.begin_beat(cx);
                     if !outflow.is_empty() {
                         let batch = outflow.sealed_batch(cx, shards, sources, false);
-                        streamed.push(outflow.address(cx.now.instant, batch));
+                        streamed.push(outflow.address(cx, batch));
                     }
                     self.beat_pace.charge(now, due, sources.take_cost());
                     if outflow.wants_pages() {
@@ -363,7 +363,7 @@ impl Publisher {
                 };
                 if let Some(batch) = batch {
                     distributors.insert(outflow.distributor);
-                    streamed.push(outflow.address(cx.now.instant, batch));
+                    streamed.push(outflow.address(cx, batch));
                     if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }

@@ -255,7 +255,7 @@ impl PublishedObject {
         match (std::mem::replace(&mut self.tracked_from, at), at) {
             (before, now) if before == now => {}
             (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
-                let delta = Delta { from, to, bytes: changes.size(), changes: (&changes).into() };
+                let delta = Delta::new(from, to, (&changes).into());
                 self.history.record(cx.now.instant, Arc::new(delta));
             }
             // It has been away, and what was written to it there is unknown here.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_types::cluster::Slot;
-use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
+use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, VersionDigest, may_hold};
@@ -84,6 +84,8 @@ pub struct Subscription {
     owes_outline: bool,
     /// A copy proved too costly for its readers, and is not tried again with a smaller budget.
     needs: CopyCost,
+    /// A holder has said what a copy would take, since one was last found too costly.
+    has_quote: bool,
     /// The node's, as of the last review.
     node_price: ChangePrice,
     /// The budget of the last [`Self::item`].
@@ -116,6 +118,7 @@ impl Subscription {
             is_lost: true,
             owes_outline: false,
             needs: CopyCost::default(),
+            has_quote: false,
             node_price: ChangePrice::PLAIN,
             asked_bytes: None,
         }
@@ -233,6 +236,7 @@ impl Subscription {
         self.hops = 0;
         self.demand.sample(now);
         self.feed.expire(now);
+        self.has_quote &= !self.is_refusing();
         let Some(copy) = &self.copy else { return };
         let cost = self.demand.cost(copy.bytes);
         // A whole copy has already been transferred, so it is kept up to a higher cost.
@@ -253,7 +257,7 @@ impl Subscription {
 
     /// What to tell whoever feeds it.
     pub fn item(&mut self, cx: &Context, room_bytes: usize) -> InventoryItem {
-        self.asked_bytes = self.ask(room_bytes);
+        self.asked_bytes = if self.awaits_quote(cx) { Some(0) } else { self.ask(room_bytes) };
         let owes_outline = std::mem::take(&mut self.owes_outline);
         let position = self.copy.as_ref().map(|copy| {
             let outline = owes_outline.then(|| copy.outline(cx.scheduler.limits.page_bytes));
@@ -266,6 +270,24 @@ impl Subscription {
             position,
             is_lost: self.is_lost && self.asked_bytes != Some(0),
         }
+    }
+
+    /// A copy that would only save the way to its holder is not begun until its cost is known.
+    fn awaits_quote(&self, cx: &Context) -> bool {
+        let is_for_reads = self.stream.is_none() && !self.is_watched;
+        is_for_reads && self.copy.is_none() && !self.has_quote && cx.map.wire_8_in_force()
+    }
+
+    /// As a holder, for a node that wants no rows.
+    pub fn quote_for(&mut self, now: Instant, node: NodeId) -> CopyCost {
+        self.feed.unsubscribe(node);
+        self.demand.sample(now);
+        self.copy.as_ref().map(|copy| self.demand.cost(copy.bytes)).unwrap_or_default()
+    }
+
+    /// Whether its holder has nothing to hear. One of release 0.4.0 cannot be told to stop.
+    pub fn has_declined(&self, cx: &Context) -> bool {
+        self.is_refusing() && (self.asked_bytes == Some(0) || !cx.map.wire_8_in_force())
     }
 
     fn ask(&self, room_bytes: usize) -> Option<usize> {
@@ -320,6 +342,11 @@ impl Subscription {
                 self.confined_to = sites;
                 self.drop_copy(out);
                 false
+            }
+            News::Quote { held_bytes, changed_bytes_per_second } => {
+                self.is_lost = was_lost;
+                self.needs.raise_to(held_bytes, changed_bytes_per_second);
+                !std::mem::replace(&mut self.has_quote, true)
             }
             News::Unborn | News::Waiting => false,
         }

@@ -184,9 +184,14 @@ impl Subscriptions {
         }
     }
 
-    /// Takes on a subscriber as its holder.
+    /// Takes on a subscriber as its holder, or lets one go.
     pub fn on_subscribe(&mut self, cx: &Context, out: &mut Outbox, request: Subscribe) {
-        let object = request.item.object.clone();
+        let (object, from) = (request.item.object.clone(), request.from);
+        if request.item.budget_bytes == Some(0) {
+            let cost = self.get(&object).map(|it| it.quote_for(cx.now.instant, from));
+            let quote = SnapshotMessage::news(&cx.map, object, cost.unwrap_or_default().quote());
+            return out.post_snapshot(cx, Address::Node(from), quote);
+        }
         let subscription = self.open(cx.now.instant, &object, request.location);
         let offer = subscription.offer(cx);
         subscription.feed.subscribe(cx, out, request, &offer);
@@ -409,7 +414,7 @@ impl Subscriptions {
         self.attach(cx, object, holder.is_none().then_some(shard));
         let subscription = self.by_object.get_mut(object).expect("it was just attached");
         match holder {
-            Some(_) if subscription.is_refusing() => {}
+            Some(_) if subscription.has_declined(cx) => {}
             Some(holder) => {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: stamp_now(cx), item, location };

@@ -37,7 +37,8 @@ fn has_news(packet: &[u8]) -> bool {
         PeerMessage::Route(Datagram { body: DatagramBody::Packet(it), .. }) => &it.envelopes[..],
         _ => &[],
     });
-    let is_news = |message: &StreamMessage| matches!(message, StreamMessage::Packed(it) if !it.unpack().unwrap().entries.is_empty());
+    let is_news =
+        |message: &StreamMessage| message.unpack().is_some_and(|it| !it.entries.is_empty());
     envelopes.any(|envelope| match &envelope.content {
         Content::Message(Message::Snapshot(SnapshotMessage::Bundle(it))) => {
             it.messages.iter().any(is_news)

@@ -30,6 +30,7 @@ mod effect_limits;
 mod failed_work;
 mod failover;
 mod far_objects;
+mod fed_copies;
 mod foreign_times;
 mod full_disks;
 mod full_networks;

@@ -10,6 +10,7 @@
 
 pub mod broadcast;
 mod common;
+mod compression;
 pub mod envelope;
 pub mod objects;
 pub mod packed_batch;

@@ -1,15 +1,18 @@
-//! A stream's batch as one string of bytes, which only its two ends read.
+//! A stream's batch, or a holder's news, as one string of bytes, which only its two ends read.
 //!
 //! A distributor, and the driver of each node on the way, pass it on for the cost of a copy.
 
-use std::sync::Arc;
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::snapshot::{Delta, News, ObjectNews, StreamBatch};
+use super::compression::{join_parts, put_part};
+use super::snapshot::{Delta, News, ObjectNews, SnapshotMessage, StreamBatch, StreamMessage};
+use crate::cluster::ClusterMap;
 use crate::codec::encode_into;
-use crate::ids::{NodeId, ShardId};
+use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::rows::PackedPatch;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,41 +22,133 @@ pub struct PackedBatch {
     pub is_urgent: bool,
     pub is_bulk: bool,
     /// The seal, and then each entry: itself without its deltas, their number, and each of them.
+    /// If it is compressed, no part has two tenants' entries.
     pub body: Bytes,
 }
 
-impl From<StreamBatch> for PackedBatch {
-    fn from(batch: StreamBatch) -> Self {
-        let (is_bulk, mut body) = (batch.is_bulk(), Vec::new());
-        let StreamBatch { shard, holder, entries, seal, is_urgent } = batch;
-        encode_into(&seal, &mut body);
-        for mut entry in entries {
-            let deltas = deltas_of(&mut entry).map(std::mem::take).unwrap_or_default();
-            encode_into(&(entry, deltas.len()), &mut body);
-            for delta in deltas {
-                encode_into(&(delta.from, delta.to, delta.bytes), &mut body);
-                delta.changes.put_whole(&mut body);
-            }
+/// From a holder to one subscriber.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedNews {
+    pub is_bulk: bool,
+    /// One entry, as in a compressed batch.
+    pub body: Bytes,
+}
+
+impl StreamBatch {
+    pub fn pack(self, map: &ClusterMap) -> StreamMessage {
+        self.pack_as(map.wire_8_in_force())
+    }
+
+    fn pack_as(self, compresses: bool) -> StreamMessage {
+        let (is_bulk, mut body) = (self.is_bulk(), OpenBody::new(compresses));
+        let Self { shard, holder, mut entries, seal, is_urgent } = self;
+        encode_into(&seal, &mut body.plain);
+        entries.sort_by(|one, other| one.object.cmp(&other.object));
+        for of_tenant in
+            entries.chunk_by_mut(|one, next| one.object.tenant() == next.object.tenant())
+        {
+            of_tenant.iter_mut().for_each(|entry| body.put_entry(entry));
+            body.end_part();
         }
-        Self { shard, holder, is_urgent, is_bulk, body: body.into() }
+        let packed = PackedBatch { shard, holder, is_urgent, is_bulk, body: body.finish() };
+        if compresses { StreamMessage::Compressed(packed) } else { StreamMessage::Packed(packed) }
     }
 }
 
-impl PackedBatch {
-    /// `None` if it is malformed.
+impl StreamMessage {
+    /// `None` if it is no batch, or is malformed.
     pub fn unpack(&self) -> Option<StreamBatch> {
-        let (&Self { shard, holder, is_urgent, .. }, rest) = (self, &mut &self.body[..]);
+        let (&PackedBatch { shard, holder, is_urgent, .. }, plain) = match self {
+            Self::Packed(batch) => (batch, Cow::Borrowed(&batch.body[..])),
+            Self::Compressed(batch) => (batch, Cow::Owned(join_parts(&batch.body)?)),
+            Self::Renewal(_) | Self::Amendment(_) | Self::Batch(_) => return None,
+        };
+        let rest = &mut &plain[..];
         let (seal, mut entries) = (take(rest)?, Vec::new());
         while !rest.is_empty() {
-            let (mut entry, count): (ObjectNews, usize) = take(rest)?;
-            for _ in 0..count {
-                let ((from, to, bytes), changes) = (take(rest)?, PackedPatch::take_whole(rest)?);
-                deltas_of(&mut entry)?.push(Arc::new(Delta { from, to, changes, bytes }));
-            }
-            entries.push(entry);
+            entries.push(take_entry(rest)?);
         }
         Some(StreamBatch { shard, holder, entries, seal, is_urgent })
     }
+}
+
+impl SnapshotMessage {
+    pub fn news(map: &ClusterMap, object: ObjectKey, news: News) -> Self {
+        if !map.wire_8_in_force() {
+            return Self::News { object, news };
+        }
+        let (is_bulk, mut body) = (news.is_bulk(), OpenBody::new(true));
+        body.put_entry(&mut ObjectNews { object, news, is_shared: false });
+        Self::PackedNews(PackedNews { is_bulk, body: body.finish() })
+    }
+}
+
+impl PackedNews {
+    /// `None` if it is malformed.
+    pub fn unpack(&self) -> Option<ObjectNews> {
+        take_entry(&mut &join_parts(&self.body)?[..])
+    }
+}
+
+struct OpenBody {
+    /// `None` if it is not to be compressed.
+    parts: Option<Vec<u8>>,
+    /// What follows those.
+    plain: Vec<u8>,
+}
+
+impl OpenBody {
+    fn new(compresses: bool) -> Self {
+        Self { parts: compresses.then(Vec::new), plain: Vec::new() }
+    }
+
+    /// The entry loses its deltas.
+    fn put_entry(&mut self, entry: &mut ObjectNews) {
+        let deltas = deltas_of(entry).map(std::mem::take).unwrap_or_default();
+        encode_into(&(entry, deltas.len()), &mut self.plain);
+        deltas.iter().for_each(|delta| self.put_delta(delta));
+    }
+
+    fn put_delta(&mut self, delta: &Delta) {
+        let put = |plain: &mut Vec<u8>| {
+            encode_into(&(delta.from, delta.to, delta.bytes), plain);
+            delta.changes.put_whole(plain);
+        };
+        if delta.bytes >= Delta::LARGE_BYTES {
+            self.end_part();
+            if let Some(parts) = &mut self.parts {
+                return parts.extend_from_slice(delta.compressed.get_or_init(|| {
+                    let (mut plain, mut part) = (Vec::new(), Vec::new());
+                    put(&mut plain);
+                    put_part(&plain, &mut part);
+                    part
+                }));
+            }
+        }
+        put(&mut self.plain);
+    }
+
+    fn end_part(&mut self) {
+        if let Some(parts) = self.parts.as_mut().filter(|_| !self.plain.is_empty()) {
+            put_part(&self.plain, parts);
+            self.plain.clear();
+        }
+    }
+
+    fn finish(mut self) -> Bytes {
+        self.end_part();
+        self.parts.unwrap_or(self.plain).into()
+    }
+}
+
+fn take_entry(bytes: &mut &[u8]) -> Option<ObjectNews> {
+    let (mut entry, count): (ObjectNews, usize) = take(bytes)?;
+    for _ in 0..count {
+        let ((from, to, size), changes) = (take(bytes)?, PackedPatch::take_whole(bytes)?);
+        let compressed = OnceLock::new();
+        deltas_of(&mut entry)?.push(Arc::new(Delta { from, to, changes, bytes: size, compressed }));
+    }
+    Some(entry)
 }
 
 fn deltas_of(entry: &mut ObjectNews) -> Option<&mut Vec<Arc<Delta>>> {
@@ -73,18 +168,20 @@ mod tests {
 
     use super::*;
     use crate::codec::encode;
-    use crate::ids::{MoveNumber, ObjectKey, SiteId, Version};
+    use crate::ids::{MoveNumber, SiteId, Version};
     use crate::request::Location;
     use crate::rows::Patch;
     use crate::time::Instant;
     use crate::wire::snapshot::{Head, Proof, Seal, Stamp, Update};
 
     fn batch() -> StreamBatch {
-        let patches =
-            [Patch::default().clear("a").put("b", vec![7; 300]), Patch::default().remove("c")];
+        let patches = [
+            Patch::default().clear("a").put("b", vec![7; Delta::LARGE_BYTES]),
+            Patch::default().remove("c"),
+        ];
         let delta = |(patch, from): (&Patch, u64)| {
             let (from, to) = (Version(from), Version(from + 1));
-            Arc::new(Delta { from, to, changes: patch.into(), bytes: patch.size() })
+            Arc::new(Delta::new(from, to, patch.into()))
         };
         let location = Location { shard: ShardId(1), move_number: MoveNumber(2), via: None };
         let update = Update {
@@ -118,14 +215,39 @@ mod tests {
 
     #[test]
     fn a_batch_is_unpacked_as_it_was() {
-        assert_eq!(encode(&PackedBatch::from(batch()).unpack().unwrap()), encode(&batch()));
+        for compresses in [false, true] {
+            for batch in [batch(), StreamBatch { entries: Vec::new(), ..batch() }] {
+                assert_eq!(
+                    encode(&batch.clone().pack_as(compresses).unpack().unwrap()),
+                    encode(&batch)
+                );
+            }
+        }
     }
 
     #[test]
     fn one_that_is_cut_within_an_entry_is_refused() {
-        let whole = PackedBatch::from(batch());
-        let cut = |end| PackedBatch { body: whole.body.slice(..end), ..whole }.unpack();
-        let entries = (0..whole.body.len()).filter_map(cut).map(|it| it.entries.len());
+        let StreamMessage::Packed(whole) = batch().pack_as(false) else { unreachable!() };
+        let cut =
+            |end| StreamMessage::Packed(PackedBatch { body: whole.body.slice(..end), ..whole });
+        let entries =
+            (0..whole.body.len()).filter_map(|end| Some(cut(end).unpack()?.entries.len()));
         assert_eq!(Vec::from_iter(entries), [0, 1]);
+    }
+
+    #[test]
+    fn the_size_of_a_batch_does_not_show_what_two_tenants_have_in_common() {
+        let size = |second_tenant, seeds: [u64; 2]| {
+            let entry = |(tenant, seed)| {
+                let mut random = fastrand::Rng::with_seed(seed);
+                let id = String::from_iter((0..200).map(|_| random.alphanumeric()));
+                let object = ObjectKey::new(tenant, "c", &id).unwrap();
+                ObjectNews { object, news: News::Unborn, is_shared: true }
+            };
+            let entries = ["a", second_tenant].into_iter().zip(seeds).map(entry).collect();
+            StreamBatch { entries, ..batch() }.pack_as(true).bytes()
+        };
+        assert_eq!(size("b", [1, 1]), size("b", [1, 2]));
+        assert!(size("a", [1, 1]) + 150 < size("a", [1, 2]));
     }
 }

@@ -5,7 +5,7 @@
 //! expire.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,9 +15,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::request::{Answer, Location};
+use crate::rows::edit::Edit;
 use crate::rows::{PackedPatch, Page};
 use crate::time::Instant;
-use crate::wire::packed_batch::PackedBatch;
+use crate::wire::packed_batch::{PackedBatch, PackedNews};
 use crate::wire::{Address, Priority};
 
 /// Larger updates go behind requests.
@@ -54,12 +55,15 @@ pub enum SnapshotMessage {
         index: LogIndex,
         proof: Proof,
     },
+    /// In place of `News`, from wire version 8 on.
+    PackedNews(PackedNews),
 }
 
 impl SnapshotMessage {
     pub fn priority(&self) -> Priority {
         let is_bulk = match self {
             Self::News { news, .. } => news.is_bulk(),
+            Self::PackedNews(news) => news.is_bulk,
             Self::Bundle(bundle) => bundle.messages.iter().any(StreamMessage::is_bulk),
             _ => false,
         };
@@ -69,10 +73,11 @@ impl SnapshotMessage {
     /// Whether its receiver notices its loss, so that it needs no acknowledgement.
     pub fn is_expendable(&self) -> bool {
         match self {
-            Self::News { .. } | Self::Committed { .. } | Self::Answer { .. } => true,
-            Self::Bundle(bundle) => bundle.messages.iter().all(|message| {
-                matches!(message, StreamMessage::Batch(_) | StreamMessage::Packed(_))
-            }),
+            Self::News { .. }
+            | Self::PackedNews(_)
+            | Self::Committed { .. }
+            | Self::Answer { .. } => true,
+            Self::Bundle(bundle) => bundle.messages.iter().all(|it| it.source().is_some()),
             Self::Shared(_) | Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => {
                 false
             }
@@ -101,6 +106,8 @@ pub enum StreamMessage {
     Amendment(Renewal),
     /// In place of every batch, since wire version 6.
     Packed(PackedBatch),
+    /// In place of that, from wire version 8 on.
+    Compressed(PackedBatch),
 }
 
 impl StreamMessage {
@@ -108,7 +115,7 @@ impl StreamMessage {
         match self {
             Self::Renewal(renewal) | Self::Amendment(renewal) => Address::Shard(renewal.shard),
             Self::Batch(batch) => Address::Node(batch.holder),
-            Self::Packed(batch) => Address::Node(batch.holder),
+            Self::Packed(batch) | Self::Compressed(batch) => Address::Node(batch.holder),
         }
     }
 
@@ -117,7 +124,7 @@ impl StreamMessage {
         match self {
             Self::Renewal(_) | Self::Amendment(_) => None,
             Self::Batch(batch) => Some(batch.shard),
-            Self::Packed(batch) => Some(batch.shard),
+            Self::Packed(batch) | Self::Compressed(batch) => Some(batch.shard),
         }
     }
 
@@ -128,7 +135,7 @@ impl StreamMessage {
             Self::Batch(batch) => {
                 batch.entries.iter().map(|it| it.news.bytes()).fold(0, usize::saturating_add)
             }
-            Self::Packed(batch) => batch.body.len(),
+            Self::Packed(batch) | Self::Compressed(batch) => batch.body.len(),
         }
     }
 
@@ -137,7 +144,7 @@ impl StreamMessage {
         match self {
             Self::Renewal(renewal) | Self::Amendment(renewal) => renewal.is_urgent,
             Self::Batch(batch) => batch.is_urgent,
-            Self::Packed(batch) => batch.is_urgent,
+            Self::Packed(batch) | Self::Compressed(batch) => batch.is_urgent,
         }
     }
 
@@ -145,7 +152,7 @@ impl StreamMessage {
         match self {
             Self::Renewal(_) | Self::Amendment(_) => false,
             Self::Batch(batch) => batch.is_bulk(),
-            Self::Packed(batch) => batch.is_bulk,
+            Self::Packed(batch) | Self::Compressed(batch) => batch.is_bulk,
         }
     }
 }
@@ -282,7 +289,7 @@ pub struct Stamp {
     pub at: Instant,
 }
 
-/// Begins or renews a subscription to one object, and is always answered.
+/// Begins or renews a subscription to one object, or with a budget of zero ends it. It is always answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
     pub from: NodeId,
@@ -318,6 +325,11 @@ pub enum News {
     Confined(Vec<SiteId>),
     /// The sender has no whole state to give, for now.
     Waiting,
+    /// A holder's answer to a budget of zero, from wire version 8 on: what a copy would take.
+    Quote {
+        held_bytes: usize,
+        changed_bytes_per_second: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -354,7 +366,7 @@ impl News {
     }
 
     /// Deltas that lie between pages must not overtake them.
-    fn is_bulk(&self) -> bool {
+    pub(super) fn is_bulk(&self) -> bool {
         let Self::Rows(update) = self else { return false };
         update.bytes() > SMALL_UPDATE_BYTES
             || update.unread.as_ref().is_some_and(|key| !key.is_empty())
@@ -378,6 +390,19 @@ pub struct Delta {
     pub to: Version,
     pub changes: PackedPatch,
     pub bytes: usize,
+    /// Its changes as they are sent, if they are large. All receivers share that work.
+    #[serde(skip)]
+    pub(super) compressed: OnceLock<Vec<u8>>,
+}
+
+impl Delta {
+    /// From this many bytes on it is compressed by itself, and only once.
+    pub const LARGE_BYTES: usize = 1024;
+
+    pub fn new(from: Version, to: Version, changes: PackedPatch) -> Self {
+        let bytes = changes.edits().map(Edit::size).sum();
+        Self { from, to, changes, bytes, compressed: OnceLock::new() }
+    }
 }
 
 pub fn may_hold(confined_to: &[SiteId], site: SiteId) -> bool {
