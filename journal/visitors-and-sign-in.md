@@ -56,6 +56,11 @@ A public route took any bearer value for Roost's. Taking every refused token for
 
 A real cluster served Larkspur's page to anyone. Its routes now need `--compiled-in yes`, which 0.4.0 can already record, so a cluster that wants them loses nothing as it upgrades. Its classes stay open to tokens: they are the documented built-in classes, and `roost bench` needs them.
 
+## Found on the way
+
+- A claim with an integer past 2⁵³, as some providers' ids are, failed every TypeScript turn that read any claim. It is now text.
+- A gateway blamed a crash on its asker in a task of its own, after it had answered. On a busy machine the asker's next call came first. A crash that is known is now blamed before the answer.
+
 ## Still open
 
 - A visitor reaches only the routes of the tenant `default`. Other tenants' pages would share its origin.

@@ -168,6 +168,8 @@ pub enum MethodKind {
     },
     /// Roost's own, which keeps count of the visitors.
     Presence,
+    /// Roost's own, which keeps the timers of scheduled methods.
+    Schedule,
 }
 
 /// The least trusted caller that a method admits.

@@ -31,7 +31,7 @@ pub enum Doubt {
     UnknownExpiry,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
-    /// A restored app has effects and no `after_restore`
+    /// A restored app has effects and no `after_restore`, or `roost each` may call some objects again
     Repeats,
     /// A restored tenant lacks some of its file
     UnfinishedImport,

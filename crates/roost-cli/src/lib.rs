@@ -14,6 +14,7 @@ mod block;
 mod demo;
 mod dev;
 mod doubts;
+mod each;
 mod fault;
 mod finish_upgrade;
 mod founding;
@@ -93,6 +94,8 @@ enum Command {
     Get(backup::continuous::get::Args),
     /// List objects, by class
     List(objects::list::Args),
+    /// Call a method once on every object of a class. Run it again to resume
+    Each(each::Args),
     /// List, retry or discard the messages, timers, callbacks and effects that have failed
     Failed(Targeted<objects::failed::Action>),
     /// Stop a method, an effect or a route from running, and free the objects that it hangs on
@@ -219,6 +222,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Retire(args) => block_on(retire::run(args)),
         Command::Top(args) => block_on(top::run(args)),
         Command::Inspect(args) => block_on(objects::inspect::run(args)),
+        Command::Each(args) => block_on(each::run(args, doubts)),
         Command::List(args) => block_on(objects::list::run(args)),
         Command::Failed(args) => block_on(objects::failed::run(args)),
         Command::Block(args) => block_on(block::block(args)),

@@ -510,10 +510,15 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
-            ConfigChange::BeginImport(file) => ensure!(
-                self.unfinished_imports_beside(file).is_empty(),
-                "an import of another export has not ended, or has left objects out"
-            ),
+            ConfigChange::BeginImport(file) => {
+                ensure!(
+                    self.unfinished_imports_beside(file).is_empty(),
+                    "an import of another export has not ended, or has left objects out"
+                );
+                // Its tenants are shut by now.
+                let shut = self.apps.iter_mut().filter(|it| self.map.refuses_clients(it.0));
+                shut.for_each(|(_, app)| app.awaits_import = false);
+            }
             ConfigChange::Backup(change) => self.check_backup_change(change)?,
             ConfigChange::EndImport { .. } => {}
             ConfigChange::Retire(name) => {
@@ -628,6 +633,7 @@ mod tests {
                     is_rollback,
                     ends,
                     author: None,
+                    precedes_import: false,
                 };
                 let (tenant, change) = (DEFAULT_TENANT.into(), AppChange::Deploy(deploy.into()));
                 config.apply(ConfigChange::App { tenant, change }).unwrap();

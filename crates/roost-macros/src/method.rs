@@ -286,6 +286,7 @@ impl Method {
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 claims: glue::RequiredClaims::#claims,
+                schedule: None,
                 signature: #signature,
                 internal_result: None,
                 arguments: ::std::boxed::Box::new(|| #carried),

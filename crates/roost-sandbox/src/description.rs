@@ -23,10 +23,13 @@ use serde_json::Value;
 use wasmtime::error::Context;
 use wasmtime::{Result, ensure};
 
+use crate::schedule::Schedule;
 use crate::types::{Bounds, Type};
 
 /// The argument in which a callback receives its outcome.
 pub const OUTCOME: &str = "outcome";
+/// Every node sets each of them after each deploy.
+const MAX_SCHEDULES: usize = 100;
 const MAX_NAME_BYTES: usize = 128;
 
 /// A part's place in its list is the number by which the SDK names it to the host.
@@ -107,6 +110,7 @@ pub struct Method {
     pub event: Option<Type>,
     /// A place among the methods. It is negative for a method that is in no class.
     pub on_leave: Option<isize>,
+    pub schedule: Option<Schedule>,
     #[serde(skip)]
     pub carried: OnceLock<Vec<Carried>>,
 }
@@ -247,6 +251,8 @@ impl Description {
             let checked = method.validate().and(self.on_leave(method));
             checked.with_context(|| format!("`{}.{}`", method.class, method.name))?;
         }
+        let schedules = self.methods.iter().filter(|it| it.schedule.is_some()).count();
+        ensure!(schedules <= MAX_SCHEDULES, "an app has at most {MAX_SCHEDULES} schedules");
         for host in &self.hosts {
             let is_bare = host.parse::<Authority>().is_ok_and(|it| it.host() == host);
             ensure!(is_bare, "`hosts` has {host:?}, but takes names such as \"api.stripe.com\"");
@@ -305,6 +311,18 @@ impl Method {
             let is_for_users = matches!(self.allow, Allow::Users | Allow::Owner | Allow::User(_));
             ensure!(is_for_users, "`claims` needs an `allow` of `users`, `owner` or a user");
             requirement(claims.clone()).map_err(wasmtime::Error::msg)?;
+        }
+        if let Some(schedule) = &self.schedule {
+            let is_plain_write = !self.read_only
+                && !self.transient
+                && self.outcome.is_none()
+                && self.on_leave.is_none();
+            let needs_nothing = self.args.members().iter().all(|it| !it.value.is_required());
+            ensure!(
+                is_plain_write && needs_nothing,
+                "only a `write` that needs no arguments takes a `schedule`"
+            );
+            schedule.times()?;
         }
         let is_free = self.outcome.is_none() || argument(OUTCOME).is_none();
         ensure!(is_free, "a callback cannot declare an argument `{OUTCOME}`");

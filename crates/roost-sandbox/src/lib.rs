@@ -7,6 +7,7 @@ mod classes;
 mod description;
 mod globals;
 mod program;
+mod schedule;
 mod source_map;
 mod tasks;
 mod types;

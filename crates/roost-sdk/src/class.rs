@@ -71,6 +71,7 @@ pub struct MethodDefinition {
     pub key_lifetime: Duration,
     pub audience: Audience,
     pub claims: RequiredClaims,
+    pub schedule: Option<crate::schedule::Schedule>,
     pub kind: MethodKind,
     pub priority: Priority,
     /// `None` for an internal method.

@@ -29,6 +29,7 @@ mod ordered;
 mod outcome;
 #[doc(hidden)]
 pub mod presence;
+mod schedule;
 mod secrets;
 pub mod shape;
 mod state;
@@ -72,6 +73,7 @@ pub mod glue {
     };
     pub use crate::events::NoEvents;
     pub use crate::outcome::read_outcome;
+    pub use crate::schedule::Schedule;
     pub use crate::shape::describe::{
         list_words_together, mark_if_always_some, mark_if_any, with_alias, with_alias_of_other,
         with_keys,

@@ -85,6 +85,7 @@ pub(crate) fn definition() -> MethodDefinition {
         key_lifetime: DEFAULT_KEY_LIFETIME,
         audience: Audience::Users,
         claims: Default::default(),
+        schedule: None,
         kind: MethodKind::Presence,
         priority: crate::Priority::Normal,
         signature: None,

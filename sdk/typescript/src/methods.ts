@@ -62,6 +62,11 @@ export interface MethodOptions<M extends Members, Code extends string, ReadOnly 
    * this internal method runs with the same arguments once they have left. Declare that one first.
    */
   onLeave?: Method<NoInfer<ObjectInput<M>>, unknown>;
+  /**
+   * For a `write` that needs no arguments. The object with this id is sent it once at each time of the
+   * cron expression, such as `0 10 * * FRI`, in a zone such as `America/New_York`.
+   */
+  schedule?: { cron: string; timeZone: string; id: string };
   doc?: string;
 }
 

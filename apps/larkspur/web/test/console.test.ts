@@ -1,9 +1,11 @@
 // The operators' console in a real browser.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Page } from "playwright-core";
+import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
 import { cluster, through, urlOf } from "./cluster.js";
 
@@ -104,13 +106,14 @@ const NO_TOKEN = { code: "unauthenticated", detail: "", retryable: false, outcom
 
 test("the page asks for a token when the node does, and sends it from then on", async () => {
   const page = await browser.newPage();
+  const token = String(execFileSync(BINARY, ["token", "--dir", cluster.dir, "admin", "a"])).trim();
   await page.route("**/v1/admin/node", (route) =>
-    route.request().headers().authorization === "Bearer a.b.c"
+    route.request().headers().authorization === `Bearer ${token}`
       ? route.continue()
       : route.fulfill({ status: 401, json: NO_TOKEN }),
   );
   await page.goto(`${urlOf(0)}/console`);
-  await page.getByLabel("Admin token").fill(" a.b.c ");
+  await page.getByLabel("Admin token").fill(` ${token} `);
   await page.getByRole("button", { name: "Open" }).click();
   await page.getByText("10 of 10 nodes are up.").waitFor();
 });

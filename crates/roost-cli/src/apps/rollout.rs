@@ -139,13 +139,25 @@ impl Rollout<'_> {
     fn change(&self, config: &ClusterConfig, description: &Description) -> Result<AppChange> {
         let Self { tenant, ref bundle, percent, purpose } = *self;
         let is_rollback = purpose == Purpose::Rollback;
+        let precedes_import = purpose == Purpose::Import
+            && config.map.wire_8_in_force()
+            && !config.map.refuses_clients(tenant);
         let TenantApp { deploy: after, shapes, .. } =
             config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
             let (bundle, ends) = (bundle.clone(), Default::default());
             AppChange::Deploy(
-                Deploy { after, bundle, description, percent, is_rollback, ends, author: None }
-                    .into(),
+                Deploy {
+                    after,
+                    bundle,
+                    description,
+                    percent,
+                    is_rollback,
+                    ends,
+                    author: None,
+                    precedes_import,
+                }
+                .into(),
             )
         };
         let description = config.recordable(description);

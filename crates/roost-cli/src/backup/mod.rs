@@ -13,7 +13,7 @@ mod format;
 pub mod import;
 mod output;
 mod plain;
-mod progress;
+pub mod progress;
 mod put_back;
 pub mod resume;
 mod running_releases;

@@ -1,7 +1,9 @@
-//! A line on standard error that says how far a copy has come.
+//! A line on standard error that says how far a command has come.
 
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
+
+const BAR_WIDTH: u64 = 20;
 
 pub struct Progress {
     verb: &'static str,
@@ -27,6 +29,11 @@ impl Progress {
         let of_total = self.total.map(|total| format!(" of {total}")).unwrap_or_default();
         let rate = self.done as f64 / self.began.elapsed().as_secs_f64();
         let end = if self.is_live { "\x1b[K\r" } else { "\n" };
+        let bar = self.total.filter(|_| self.is_live).map(|total| {
+            let filled = (BAR_WIDTH * self.done / total.max(1)).min(BAR_WIDTH) as usize;
+            format!("[{:<width$}] ", "#".repeat(filled), width = BAR_WIDTH as usize)
+        });
+        eprint!("{}", bar.unwrap_or_default());
         eprint!("{} {}{of_total} objects, {rate:.0} a second{end}", self.verb, self.done);
     }
 

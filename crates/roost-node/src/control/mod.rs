@@ -5,6 +5,7 @@ mod after_crash;
 pub(crate) mod allowances;
 pub(crate) mod backup_progress;
 pub(crate) mod blocks;
+pub mod bookmarks;
 pub mod catalog;
 pub mod claims;
 mod deploys;
@@ -18,6 +19,7 @@ mod lifespans;
 pub(crate) mod release_files;
 pub(crate) mod release_loading;
 pub(crate) mod report;
+mod schedules;
 pub mod secrets;
 pub mod shipping;
 mod shipping_shard;
@@ -83,6 +85,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
         .with_class::<release_files::FileList>()
         .with_class::<allowances::Allowance>()
         .with_class::<secrets::Vault>()
+        .with_class::<bookmarks::KeptBookmark>()
         .with_class::<kept_key_set::KeptKeySet>()
 }
 
@@ -93,6 +96,7 @@ pub(crate) fn start(node: &Control) {
     tokio::spawn(claims::end_abandoned(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
     tokio::spawn(key_sets::follow_all(node.clone()));
+    tokio::spawn(schedules::keep_set(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
     tokio::spawn(ids::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));

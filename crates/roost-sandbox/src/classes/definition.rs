@@ -68,6 +68,13 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
         key_lifetime: method.key_lifetime(),
         audience: audience(method),
         claims: method.claims.clone().map(glue::RequiredClaims::new).unwrap_or_default(),
+        schedule: method.schedule.as_ref().map(|schedule| {
+            let times = schedule.times().expect("it was validated");
+            glue::Schedule {
+                id: &schedule.id,
+                next_after: Box::new(move |it| times.next_after(it)),
+            }
+        }),
         priority: method.priority,
         kind: match program.description.on_leave(method).expect("it was validated") {
             Some(on_leave) => MethodKind::Join { on_leave },

@@ -3,7 +3,7 @@
 
 mod forms;
 mod signatures;
-mod zones;
+pub mod zones;
 
 use crate::vm::HostFunction;
 

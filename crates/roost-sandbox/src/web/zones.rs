@@ -9,7 +9,7 @@ use wasmtime::Result;
 use crate::types::Data;
 use crate::vm::{Arguments, Js, Value};
 
-static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+pub static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
 /// Its proper name, and its offset in seconds and its abbreviation at that time. Undefined if there is none.
 pub fn zone(js: &mut Js, [name, milliseconds, ..]: Arguments) -> Result<Value> {

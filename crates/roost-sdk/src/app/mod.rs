@@ -28,7 +28,7 @@ use crate::shape::{
     ALWAYS_SOME, Author, Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle,
 };
 use crate::state::{Draft, Guard, Unreadable};
-use crate::{Caller, Claims, Class, Effect, EffectError, Failure, limits, presence};
+use crate::{Caller, Claims, Class, Effect, EffectError, Failure, limits, presence, schedule};
 
 /// A tenant's classes, effect handlers and edge handlers.
 #[derive(Default)]
@@ -257,6 +257,16 @@ impl App {
         Some((method.arguments)().iter().map(|it| it.name.into()).collect())
     }
 
+    /// For each schedule, its object and the call that sets its timer. Such a call may be made at any time.
+    pub fn schedules(&self) -> impl Iterator<Item = (runtime::Address, runtime::Call)> {
+        self.classes.iter().flat_map(|(info, class)| {
+            class.methods.iter().filter_map(|method| {
+                let (class, id) = (info.name.into(), method.schedule.as_ref()?.id.into());
+                Some((runtime::Address { class, id }, schedule::setting(method.name)))
+            })
+        })
+    }
+
     pub fn effect_names(&self) -> impl Iterator<Item = &str> {
         self.effect_types.keys().copied()
     }
@@ -353,12 +363,13 @@ impl App {
     fn find_with_info(
         &self,
         class: &str,
-        method: &str,
+        name: &str,
     ) -> Result<(&ClassInfo, &ClassDefinition, &MethodDefinition), Failure> {
         let found = self.classes.iter().find(|(info, _)| info.name == class);
         let (info, class) = found.ok_or(Failure::NoSuchMethod)?;
-        let own = class.methods.iter().find(|candidate| candidate.name == method);
-        let method = own.or_else(|| presence::definition_if_named(method));
+        let own = class.methods.iter().find(|candidate| candidate.name == name);
+        let method = own.or_else(|| presence::definition_if_named(name));
+        let method = method.or_else(|| schedule::definition_if_named(name));
         Ok((info, class, method.ok_or(Failure::NoSuchMethod)?))
     }
 }
@@ -467,6 +478,7 @@ fn run_special(
             "`{}` runs as a visitor joins: attend it, or watch it over HTTP",
             method.name
         ))),
+        MethodKind::Schedule => schedule::take_step(class, invocation, draft),
         MethodKind::Presence => presence::take_step(invocation, draft, &arguments_of, &|call| {
             let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
             let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };

@@ -48,6 +48,7 @@ impl World {
     pub fn of_releases(app: App) -> Self {
         let world = Self::new(app);
         world.host().keeps_longer_spans = true;
+        world.host().set_schedules();
         world
     }
 

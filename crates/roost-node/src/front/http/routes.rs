@@ -6,6 +6,7 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode, Version};
 use http_body_util::Either;
 use hyper::body::Body;
+use roost_sdk::Caller;
 use roost_sdk::edge::EarlierSends;
 use serde_json::json as object;
 
@@ -16,6 +17,7 @@ use super::{
     access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
     stamps, visitors,
 };
+use crate::control::bookmarks;
 use crate::front::client::token::{Grant, Identity, UNKNOWN_KEY};
 use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
 use crate::front::{Front, metrics};
@@ -281,6 +283,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
                 deployed.as_ref().map(|it| &*it.app),
             )))
         }
+        bookmarks::PATH => keep_bookmark(exchange).await,
         "/v1/cluster" => {
             exchange.admit()?;
             administer(exchange, 0).await
@@ -309,6 +312,16 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         path if path.starts_with("/v1/") => Err(Problem::not_found()),
         _ => edge::serve(exchange).await,
     }
+}
+
+async fn keep_bookmark(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let identity = exchange.admit()?.identity;
+    access::require_server(&identity)?;
+    let Caller::Server(caller) = &identity.caller else { unreachable!("it is a server") };
+    exchange.require(Method::PUT)?;
+    let order = parse(&exchange.body(MAX_BODY_BYTES).await?)?;
+    let _busy = exchange.place.busy();
+    Ok(json(&bookmarks::serve(&exchange.node.control, (&identity.tenant, caller), order).await?))
 }
 
 /// An app with a `/readyz` of its own is asked once the node itself is ready.

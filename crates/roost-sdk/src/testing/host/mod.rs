@@ -156,7 +156,15 @@ impl Host {
         }
         self.app = Arc::new(app);
         self.resume_waiting_work();
+        self.set_schedules();
         Ok(())
+    }
+
+    /// As nodes do after each deploy, and now and then. So one that cannot be set yet is no failure.
+    pub fn set_schedules(&mut self) {
+        for (object, call) in Arc::clone(&self.app).schedules() {
+            let _ = self.call(&object, &call, (&Caller::Itself, Claims::none()));
+        }
     }
 
     /// Returns whether any build has had such a thing.
