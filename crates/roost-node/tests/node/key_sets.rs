@@ -154,6 +154,23 @@ async fn keys_outlast_the_services_outage_and_a_restart_of_every_node() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_cut_off_from_the_kept_keys_fetches_by_itself() {
+    let ((mut cluster, admin), [old, new]) = (with_admin().await, ["old", "new"].map(Signer::new));
+    let service = Service::start("default", &[&old]).await;
+    service.register(&admin).await;
+    until_all_answer(&cluster, &token(&old, json!({})), 200).await;
+    for node in 1..5 {
+        cluster.stop(node).await;
+    }
+    service.publish(&[&new]);
+    let ann = bearing(&cluster.client(0), &token(&new, json!({})));
+    eventually("a route knows the user", async || {
+        ann.send("POST", "/hook", "").await.json == json!({"User": "ann"})
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_flood_of_unknown_keys_at_every_node_makes_one_fetch_in_five_seconds() {
     let ((cluster, admin), key) = (with_admin().await, Signer::new("key"));
     let service = Service::start("default", &[&key]).await;

@@ -1,8 +1,9 @@
 //! Which pages may send a node requests, and what a cache may do with the answers.
 
-use roost_config::Mode;
+use roost_config::{ConfigChange, Mode, Setting};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
+use crate::tokens::{apply, bearing, production};
 
 const SHOP: &str = "https://shop.test";
 
@@ -45,4 +46,27 @@ async fn an_answer_that_may_be_cached_varies_by_origin_and_only_a_named_page_sen
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_that_has_missed_a_change_of_origins_refuses_no_page_for_good() {
+    let (mut cluster, ours, _) = production().await;
+    let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
+    cluster.stop(4).await;
+    apply(&admin, ConfigChange::Set(Setting::CorsOrigins(vec![SHOP.into()]))).await;
+    for node in 0..4 {
+        cluster.stop(node).await;
+    }
+    cluster.spawn(4);
+    cluster.until_listening(4).await;
+    let page = cluster.client(4).with("origin", SHOP);
+    assert_eq!(page.send("POST", "/hook", "").await.refusal(), (503, "unavailable"));
+
+    (0..4).for_each(|node| cluster.spawn(node));
+    eventually("the page is served", async || {
+        let status = page.send("POST", "/hook", "").await.status;
+        assert_ne!(status, 403);
+        status == 200
+    })
+    .await;
 }
