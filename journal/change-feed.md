@@ -33,6 +33,8 @@ In 30 simulated seeds, 4,691 of the 10,358 departures that readers met had a cha
 The feed steps from cut to cut, so it goes only as far as the slowest shard. Following each shard by itself would be about 2 s fresher, and would outlast a stuck shard. But it would have to hold back each moved object until its old shard had caught up, with no bound.
 With cuts, the cursor is one stamp, and the tables are always one state of the cluster, so a join of orders and seats is right.
 
+We first committed at every cut. But a large restore, and now a long migration, clears an object in one entry and places its rows over many, so SQL could see half a hall. The feed now gives no cursor until that has ended. The price is that overlapping ones hold up every commit.
+
 The cursor also has each shard's last stamp. Otherwise a cluster and its store that were both put back to an older copy would look like a quiet spell.
 
 ## The tables

@@ -1,16 +1,16 @@
 //! Every change to tenants' data after a cut, in the order of the stamps.
 //!
 //! The feed steps from one cut to a later one that every shard has reached in the store. So an object's
-//! changes keep their order across moves, whichever shard's files come first, and after each step a reader
-//! has a state that the cluster could have been in. It never passes over an entry: it waits for a shard
-//! that is behind, and is [broken](BrokenFeed) by a gap.
+//! changes keep their order across moves, whichever shard's files come first. Wherever it gives a cursor,
+//! a reader has a state that the cluster could have been in. It never passes over an entry: it waits for
+//! a shard that is behind, and is [broken](BrokenFeed) by a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_core::ids::ShardId;
+use roost_core::ids::{ObjectKey, ShardId};
 use roost_core::owner::backup::{Filter, InTransit, ObjectChange};
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,7 @@ impl Cursor {
 }
 
 pub enum Step {
-    /// The cursor has gone on past these, which may be none. Each has the time of its entry.
+    /// The feed has gone on past these, which may be none. Each has the time of its entry.
     Changes(Vec<(Moment, ObjectChange)>),
     /// The store has no more of this shard's log yet.
     Awaits(ShardId),
@@ -68,6 +68,7 @@ pub struct Feed {
     cursor: Cursor,
     charter: Charter,
     tails: BTreeMap<ShardId, Tail>,
+    being_replaced: BTreeSet<ObjectKey>,
 }
 
 impl Feed {
@@ -82,11 +83,18 @@ impl Feed {
             )))?,
             charter => charter?,
         };
-        Ok(Self { reader, filter, cursor, charter, tails: BTreeMap::new() })
+        let (tails, being_replaced) = Default::default();
+        Ok(Self { reader, filter, cursor, charter, tails, being_replaced })
     }
 
-    pub fn cursor(&self) -> &Cursor {
-        &self.cursor
+    /// `None` while some object has had only a part of its new rows.
+    pub fn cursor(&self) -> Option<&Cursor> {
+        self.being_replaced.is_empty().then_some(&self.cursor)
+    }
+
+    /// It has given every change up to here.
+    pub fn time(&self) -> Moment {
+        self.cursor.time()
     }
 
     /// It describes the data of every change so far.
@@ -94,7 +102,7 @@ impl Feed {
         &self.charter
     }
 
-    /// After an error, resume anew from the cursor as it was before.
+    /// After an error, resume anew from an earlier cursor.
     pub async fn step(&mut self) -> Result<Step> {
         loop {
             let (at, until) = (self.cursor.at, self.plan().await?);
@@ -157,6 +165,10 @@ impl Feed {
         let mut changes = Vec::new();
         for (micros, traces) in entries {
             for trace in traces {
+                match trace.is_being_replaced() {
+                    true => self.being_replaced.insert(trace.object().clone()),
+                    false => self.being_replaced.remove(trace.object()),
+                };
                 let (at, change) = (Moment(micros), self.cursor.in_transit.follow(trace));
                 let change = change.map_err(|why| BrokenFeed(format!("at {at}, {why}")))?;
                 let stamp = Stamp { micros, ..until };

@@ -69,7 +69,8 @@ pub enum Untraceable {
 pub struct Trace {
     /// It may also have the rows that the object arrived with.
     change: ObjectChange,
-    is_partly_imported: bool,
+    /// More of its rows are to come at this version.
+    is_unfinished: bool,
     left_with: Option<Luggage>,
 }
 
@@ -137,9 +138,18 @@ impl Trace {
         Ok(traces)
     }
 
+    pub fn object(&self) -> &ObjectKey {
+        &self.change.object
+    }
+
+    /// Whether it has only some of its new rows so far. A restore or a migration places many in steps.
+    pub fn is_being_replaced(&self) -> bool {
+        self.is_unfinished && self.change.schema.is_some()
+    }
+
     fn bare(object: ObjectKey, &Header { version, schema, importing, .. }: &Header) -> Self {
         let change = ObjectChange { object, version, schema, is_cleared: false, rows: Vec::new() };
-        Self { change, is_partly_imported: importing && schema.is_none(), left_with: None }
+        Self { change, is_unfinished: importing, left_with: None }
     }
 
     /// `None` unless the object is in the shard after the entry.
@@ -197,7 +207,7 @@ impl<'a> FromIterator<&'a Handoff> for InTransit {
 impl InTransit {
     /// Takes the traces of all shards in the order of their stamps. `None` if no data changed.
     pub fn follow(&mut self, trace: Trace) -> Result<Option<ObjectChange>, Untraceable> {
-        let Trace { mut change, is_partly_imported, left_with } = trace;
+        let Trace { mut change, is_unfinished, left_with } = trace;
         let name = name_of(&change.object);
         // An object has one holder, so its first trace after a departure is its arrival.
         if let Some(brought) = self.0.remove(name) {
@@ -210,7 +220,9 @@ impl InTransit {
         change.rows.retain(|(_, value)| value.is_some() || !change.is_cleared);
         match change.rows.is_empty() {
             // Their schema comes only with the last page.
-            false if is_partly_imported => Err(Untraceable::Imported(change.object)),
+            false if is_unfinished && change.schema.is_none() => {
+                Err(Untraceable::Imported(change.object))
+            }
             is_empty => Ok((!is_empty || change.is_cleared).then_some(change)),
         }
     }

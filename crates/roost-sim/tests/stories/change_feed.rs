@@ -17,7 +17,7 @@ use roost_sim::{
 use serde_json::json;
 
 use crate::continuous_backups::{backed_up_cluster, put, ship_for};
-use crate::raw::write_request;
+use crate::raw::{write, write_request};
 
 type Data = BTreeMap<ObjectKey, BTreeMap<Bytes, Bytes>>;
 
@@ -70,12 +70,12 @@ impl Follower {
     }
 
     fn check_against(&self, backup: &ContinuousBackup) {
-        let at = self.feed.cursor().time();
+        let at = self.feed.time();
         assert!(self.data == data_at(backup, at), "the feed's data is not the cut's at {at}");
     }
 
     fn restart(&mut self, backup: &ContinuousBackup) {
-        let kept = serde_json::to_string(self.feed.cursor()).unwrap();
+        let kept = serde_json::to_string(self.feed.cursor().unwrap()).unwrap();
         self.feed = resume(backup, serde_json::from_str(&kept).unwrap());
     }
 }
@@ -181,7 +181,7 @@ fn run_feed(seed: Seed) -> Tally {
                 joining = Some(sim.add_node(sim.site_of(node)));
             }
             450 => {
-                let (past, cart) = (first.feed.cursor().time(), object_key("cart", "0"));
+                let (past, cart) = (first.feed.time(), object_key("cart", "0"));
                 let past = backup.export(&sim, past).unwrap();
                 if past.objects.get(&cart).is_some_and(|pages| pages[0].schema.is_some())
                     && sim.put_back(&past, &cart, Some(TimerChoice::Now)).is_ok()
@@ -192,12 +192,12 @@ fn run_feed(seed: Seed) -> Tally {
             _ => {}
         }
         joining.take_if(|node| has_every_base(&sim, &backup) && sim.try_enlist(*node));
-        if dice.chance(0.05) && first.step().unwrap() {
+        if dice.chance(0.05) && first.step().unwrap() && first.feed.cursor().is_some() {
             first.check_against(&backup);
             let cursor = serde_json::to_value(first.feed.cursor()).unwrap();
             if cursor["in_transit"] != json!(InTransit::default()) {
                 tally.note("cursors with an object in transit");
-                late.push(Follower::begin(&backup, first.feed.cursor().time()));
+                late.push(Follower::begin(&backup, first.feed.time()));
                 first.restart(&backup);
             }
         }
@@ -208,7 +208,7 @@ fn run_feed(seed: Seed) -> Tally {
     ship_for(&mut sim, &mut backup, secs(2));
     for follower in late.iter_mut().take(3).chain([&mut first]) {
         follower.catch_up().unwrap();
-        assert!(follower.feed.cursor().time() >= end);
+        assert!(follower.feed.time() >= end);
         follower.check_against(&backup);
     }
     shoppers.check(&mut sim, &first.changes, &mut tally);
@@ -244,6 +244,31 @@ fn an_expiry_is_a_delete_though_the_object_retires_in_the_same_entry() {
         panic!("{:?}", follower.changes)
     };
     assert_eq!(*object, cart);
+}
+
+#[test]
+fn it_gives_no_cursor_while_a_large_object_is_half_put_back() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let (log, gateway) = (object_key("log", "l"), sim.any_gateway());
+    for number in 0..60 {
+        write(&mut sim, gateway, &log, "append", json!({"value": [number, "x".repeat(50_000)]}));
+    }
+    let past = sim.export();
+    let mut follower = Follower::begin_now(&mut sim, &mut backup);
+    let mut pages = past.replacement(&log, 1, None);
+    let commit = Operation::Replace(pages.pop().unwrap().into());
+    pages.iter().for_each(|page| sim.replacement_step(&log, page).unwrap());
+    sim.begin_request(gateway, plain_request(&log, commit));
+    let (mut steps_within, give_up) = (0, sim.now() + secs(10));
+    while follower.changes.is_empty() || follower.feed.cursor().is_none() {
+        assert!(sim.now() < give_up, "the object is never whole");
+        sim.run_for(ms(1));
+        backup.step(&mut sim, 1.0);
+        follower.catch_up().unwrap();
+        steps_within += u32::from(follower.feed.cursor().is_none());
+    }
+    follower.check_against(&backup);
+    assert!(steps_within > 0);
 }
 
 #[test]

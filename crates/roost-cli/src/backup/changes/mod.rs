@@ -133,7 +133,7 @@ impl Job<'_> {
         let mut feed = Feed::resume(reader, self.filter.clone(), bookmark.cursor.clone()).await?;
         let (mut shapes, mut advanced_at) = (None::<Shapes>, Instant::now());
         self.has_begun = true;
-        while self.args.follow || !present.is_reached_by(feed.cursor()) {
+        while self.args.follow || !present.is_reached_by(&bookmark.cursor) {
             let changes = match feed.step().await? {
                 Step::Changes(changes) => changes,
                 Step::Awaits(_) if !self.args.follow && self.args.store.is_some() => break,
@@ -142,7 +142,7 @@ impl Job<'_> {
                         advanced_at.elapsed() < PATIENCE,
                         "the store has nothing of shard {shard} after {}. `roost backup status` may \
                          say why",
-                        feed.cursor().time()
+                        feed.time()
                     );
                     tokio::time::sleep(SHIPPING_POLL).await;
                     continue;
@@ -157,8 +157,10 @@ impl Job<'_> {
                 shapes.describe(change, Kind::Written, *at, |line| sink.add(line))?;
                 sink.spill().await?;
             }
-            bookmark.cursor = feed.cursor().clone();
-            sink.commit(&bookmark).await?;
+            if let Some(cursor) = feed.cursor() {
+                bookmark.cursor = cursor.clone();
+                sink.commit(&bookmark).await?;
+            }
             advanced_at = Instant::now();
             if self.trouble.take().is_some() {
                 eprintln!("The feed goes on.");

@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::json;
 
 use super::lines::Line;
@@ -37,6 +37,7 @@ impl Printer {
         // Through any link, so that two names for the cursor have one lock.
         let path = file.canonicalize().or_else(|_| std::path::absolute(file))?;
         let cannot_use = || format!("cannot use {} as the cursor", path.display());
+        ensure!(path.is_file() || !path.exists(), "{}: it is not a plain file", cannot_use());
         let lock = lock_beside(&path).with_context(cannot_use)?;
         let bookmark = read_bookmark(&path).with_context(cannot_use)?;
         let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
@@ -116,13 +117,10 @@ fn lock_beside(path: &Path) -> Result<File> {
 
 /// An empty file, as `mktemp` makes, is a new cursor.
 fn read_bookmark(path: &Path) -> Result<Option<Bookmark>> {
-    match fs::metadata(path) {
+    match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Ok(found) if !found.is_file() => bail!("it is not a plain file"),
-        _ => {
-            let json = fs::read_to_string(path)?;
-            (!json.is_empty()).then(|| Bookmark::parse(&json)).transpose()
-        }
+        Ok(json) if json.is_empty() => Ok(None),
+        json => Bookmark::parse(&String::from_utf8_lossy(&json?)).map(Some),
     }
 }
 
