@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_api::runtime::Rows;
 use roost_types::bugs::Bug;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId, Version};
@@ -57,7 +56,7 @@ pub struct Audience {
     is_outdated: bool,
     /// Empty while there is no `copy`.
     settled: BTreeSet<ClientId>,
-    /// Of `settled`.
+    /// Of every watch's `reads`.
     readers: RowReaders,
     unsettled: BTreeSet<ClientId>,
     /// When those were last all checked.
@@ -107,9 +106,7 @@ impl Audience {
     }
 
     pub fn remove(&mut self, watcher: &Watcher) {
-        if let WatchState::Settled(reads) = &watcher.state {
-            self.readers.remove(watcher.client, reads);
-        }
+        self.readers.remove(watcher.client, &watcher.reads);
         self.settled.remove(&watcher.client);
         self.unsettled.remove(&watcher.client);
     }
@@ -127,16 +124,25 @@ impl Audience {
         let keeps_proof = both.is_some_and(|(old, new)| old.proof.is_same_as(&new.proof));
         let (before, after) = (version_of(&self.copy), version_of(&copy));
         let is_told = both.is_some_and(|(old, new)| is_told_by(&deltas, old, new));
-        let is_outdated = std::mem::take(&mut self.is_outdated);
-        let woken = match copy.as_ref().filter(|_| is_told && !is_outdated) {
-            Some(_) if before == after => Some(Vec::new()),
-            Some(new) => Some(self.unsettle_readers(now, parts, &deltas, &*new.rows)),
-            None => {
-                self.unsettle_all(now, parts);
-                None
-            }
-        };
-        self.copy = copy;
+        let is_told = !std::mem::take(&mut self.is_outdated) && is_told;
+        let old = std::mem::replace(&mut self.copy, copy);
+        if !is_told || before != after {
+            parts.states += 1;
+            self.state_number = parts.states;
+        }
+        let is_crowded = self.unsettled.len() >= CROWD;
+        if !is_told || !is_crowded || now - self.reviewed >= CROWD_REVIEWED_EVERY {
+            self.reviewed = now;
+            self.unsettled.iter().for_each(|&client| self.check(now, parts, client));
+        }
+        if let Some(old) = &old {
+            let woken = match self.copy.as_ref().filter(|_| is_told) {
+                Some(_) if before == after => Vec::new(),
+                Some(new) => self.readers_of(&deltas, old, new),
+                None => Vec::from_iter(self.settled.iter().copied()),
+            };
+            woken.into_iter().for_each(|client| self.unsettle(now, parts, client, old));
+        }
         if let Some(version) = after.filter(|_| before != after) {
             parts.out.push(WatchOutput::Advanced(object.clone(), version));
         }
@@ -145,11 +151,8 @@ impl Audience {
         }
         if !self.unsettled.is_empty() {
             self.stop_resting(parts);
-            let may_wait =
-                self.unsettled.len() >= CROWD && now - self.reviewed < CROWD_REVIEWED_EVERY;
-            match woken.filter(|_| may_wait) {
-                Some(woken) => woken.into_iter().for_each(|client| self.check(now, parts, client)),
-                None => self.review(now, parts),
+            if self.reviewed == now {
+                self.poll_version(now, parts);
             }
         } else if before == after && !std::mem::replace(&mut self.is_resting, true) {
             parts.tell_node(Input::Rest(self.object.clone()));
@@ -168,75 +171,53 @@ impl Audience {
         parts.tell_node(Input::Follow(self.object.clone()));
     }
 
-    fn unsettle_all(&mut self, now: Instant, parts: &mut WatchParts) {
-        self.leave_state(parts);
-        while let Some(&client) = self.settled.first() {
-            self.unsettle(now, parts, client);
-        }
+    fn readers_of(
+        &self,
+        deltas: &[Arc<Delta>],
+        old: &ServedCopy,
+        new: &ServedCopy,
+    ) -> Vec<ClientId> {
+        let rows = deltas.iter().flat_map(|delta| delta.changes.edits().rows());
+        let rows = rows.filter(|(_, value)| value.is_some() || !Bug::UnwatchedRemoval.is_planted());
+        let keys = BTreeSet::from_iter(rows.map(|(key, _)| key));
+        keys.into_iter().flat_map(|key| self.readers.of(key, [&*old.rows, &*new.rows])).collect()
     }
 
-    /// Returns those that were settled.
-    fn unsettle_readers(
+    /// If the watch is settled, leaves it with the version and the proof of the `old` copy, and checks it.
+    fn unsettle(
         &mut self,
         now: Instant,
         parts: &mut WatchParts,
-        deltas: &[Arc<Delta>],
-        new: &dyn Rows,
-    ) -> Vec<ClientId> {
-        self.leave_state(parts);
-        let old = Arc::clone(&self.copy.as_ref().expect("the deltas follow it").rows);
-        let mut woken = Vec::new();
-        for (key, value) in deltas.iter().flat_map(|delta| delta.changes.edits().rows()) {
-            if value.is_none() && Bug::UnwatchedRemoval.is_planted() {
-                continue;
-            }
-            let readers = self.readers.of(key, [&*old, new]).into_iter();
-            woken.extend(readers.filter(|&client| self.unsettle(now, parts, client)));
-        }
-        woken
-    }
-
-    fn leave_state(&mut self, parts: &mut WatchParts) {
-        parts.states += 1;
-        self.state_number = parts.states;
-    }
-
-    /// Leaves the watch with the version and the proof that the copy has now. Says whether it was settled.
-    fn unsettle(&mut self, now: Instant, parts: &mut WatchParts, client: ClientId) -> bool {
+        client: ClientId,
+        old: &ServedCopy,
+    ) {
         if !self.settled.remove(&client) {
-            return false;
+            return;
         }
-        let copy = self.copy.as_ref().expect("it was settled on one");
         let watcher = parts.watchers.get_mut(&client).expect("it is in the audience");
-        if let WatchState::Settled(reads) = std::mem::replace(&mut watcher.state, WatchState::Idle)
-        {
-            self.readers.remove(client, &reads);
-        }
-        watcher.sent.iter_mut().for_each(|sent| sent.version = copy.version);
-        watcher.currency.prove(copy.proof.fresh_until());
-        watcher.report(now, &mut parts.out);
+        watcher.state = WatchState::Idle;
+        watcher.sent.iter_mut().for_each(|sent| sent.version = old.version);
+        watcher.currency.prove(old.proof.fresh_until());
         self.unsettled.insert(client);
+        self.check(now, parts, client);
         parts.out.push(WatchOutput::Settled(client, false));
-        true
     }
 
     /// For a watch that has just run on the copy's present state.
     pub fn settle(&mut self, out: &mut Vec<WatchOutput>, watcher: &mut Watcher, reads: ReadSet) {
-        self.readers.add(watcher.client, &reads);
+        if watcher.reads != reads {
+            self.readers.remove(watcher.client, &watcher.reads);
+            self.readers.add(watcher.client, &reads);
+            watcher.reads = reads;
+        }
         self.unsettled.remove(&watcher.client);
         self.settled.insert(watcher.client);
-        watcher.state = WatchState::Settled(reads);
+        watcher.state = WatchState::Settled;
         out.push(WatchOutput::Settled(watcher.client, true));
     }
 
     pub fn copy_for(&self, now: Instant, watcher: &Watcher) -> Option<&ServedCopy> {
         self.copy.as_ref().filter(|copy| watcher.may_use(now, copy))
-    }
-
-    fn review(&mut self, now: Instant, parts: &mut WatchParts) {
-        self.reviewed = now;
-        self.unsettled.iter().for_each(|&client| self.check(now, parts, client));
-        self.poll_version(now, parts);
     }
 
     /// Sees that an unsettled watch gets a proof or another answer. Then says how it stands.
@@ -361,7 +342,7 @@ impl Audience {
 
     /// Returns how many watches it has.
     pub fn validate(&self, parts: &WatchParts) -> usize {
-        let is_settled = |client| matches!(parts.watchers[client].state, WatchState::Settled(_));
+        let is_settled = |client| matches!(parts.watchers[client].state, WatchState::Settled);
         assert!(self.settled.iter().all(is_settled) && !self.unsettled.iter().any(is_settled));
         assert!(self.settled.is_empty() || self.copy.is_some(), "nothing proves them");
         self.settled.len() + self.unsettled.len()

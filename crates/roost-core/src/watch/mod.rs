@@ -263,7 +263,7 @@ impl Watches {
             // Its clients keep the owner's answer, which another build may have put in another order.
             let reads =
                 if was_polled && !is_news { ReadSet::everything() } else { run.rows.take_reads() };
-            audience.settle(&mut parts.out, watcher, reads);
+            return audience.settle(&mut parts.out, watcher, reads);
         }
         watcher.report(now, &mut parts.out);
     }

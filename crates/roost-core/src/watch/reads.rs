@@ -39,7 +39,7 @@ impl KeyEdge {
 }
 
 /// Rows that were absent count too.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct ReadSet {
     /// Hashes of keys, and of [members](hash_of_member). Two that share one cost only a needless run.
     pub keys: Vec<u64>,

@@ -33,6 +33,8 @@ pub struct Watcher {
     /// The end that the driver was last told, and whether it had passed.
     reported: Option<(Instant, bool)>,
     pub state: WatchState,
+    /// As of when it last settled. The next run most likely reads the same.
+    pub reads: ReadSet,
     /// Its poll waits or is in flight.
     pub is_polling: bool,
     /// Of its last poll.
@@ -64,9 +66,9 @@ pub enum WatchState {
     /// Changes that come meanwhile are merged.
     InLine,
     Running,
-    /// Its answer holds at the copy's version, and will until one of these rows changes. So the
+    /// Its answer holds at the copy's version, and will until something that it read changes. So the
     /// copy's proof is its own, and nothing visits it.
-    Settled(ReadSet),
+    Settled,
 }
 
 impl Watcher {
@@ -81,6 +83,7 @@ impl Watcher {
             currency: Currency::new(now),
             reported: None,
             state: WatchState::Idle,
+            reads: ReadSet::default(),
             is_polling: false,
             has_failed: false,
             failures: 0,
