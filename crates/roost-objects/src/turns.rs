@@ -84,11 +84,11 @@ impl Owner<'_> {
             self.continue_replacement(object);
             return None;
         }
-        if object.is_converting() {
-            return self.continue_conversion(object);
-        }
         if object.has_closed_or_reopened(wall) {
             self.tasks().end_closing(object);
+        }
+        if object.is_converting() {
+            return self.continue_conversion(object);
         }
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.

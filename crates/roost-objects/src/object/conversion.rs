@@ -116,7 +116,7 @@ impl Conversions {
 
     pub fn reports(&self) -> impl Iterator<Item = ConversionReport> {
         self.reports.iter().map(|(object, progress)| ConversionReport {
-            object: String::from_utf8_lossy(object.as_bytes()).into(),
+            object: format!("{}/{}/{}", object.tenant(), object.class(), object.id()),
             progress: progress.clone(),
         })
     }

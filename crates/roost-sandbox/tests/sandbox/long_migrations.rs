@@ -52,7 +52,7 @@ async fn a_long_migration_that_fails_shows_in_the_status_and_a_mended_one_ends()
     cluster.deploy(&indexed("for (;;);"), &[]).await.unwrap();
     let status = async || cluster.run(&["status"]).await.unwrap();
     until("the watch has begun the migration, and that has failed", async || {
-        status().await.contains("hall/stadium: the migration failed: stopped at its limit")
+        status().await.contains(" default/hall/stadium: the migration failed: stopped at its limit")
     })
     .await;
     assert!(status().await.contains("WORK OF AN APP WAITS"));

@@ -1,6 +1,6 @@
 //! Runs a class's migration, which is one plain function however large the object is.
 //!
-//! Its use of rows is counted in *steps*. One that ends within a step runs in the turn of the call that
+//! Its use of rows is counted in *steps*. One that ends within its first runs in the turn of the call that
 //! found the old rows. A longer one is given up there, and the object's owner runs it again, a step in each
 //! turn. It then has a thread of its own, which keeps its variables between two turns, and runs only
 //! while a turn waits for it.
@@ -22,6 +22,11 @@ use crate::runtime::{
 use crate::shape::Gaps;
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Failure, Secrets, limits};
+
+/// In TypeScript these take about 3 ms, once for each object.
+const ROWS_IN_TURN: usize = 512;
+/// Other objects' calls may wait for each step, so those are shorter.
+const ROWS_PER_STEP: usize = 128;
 
 /// No less than a thread that runs turns has.
 const STACK_BYTES: usize = 8 << 20;
@@ -50,7 +55,9 @@ pub fn run_in_turn(
             std::panic::resume_unwind(Box::new(TooLong))
         }
     };
-    let ended = catch_unwind(AssertUnwindSafe(|| draft.migrate(end_step, || migrate(draft, from))));
+    let ended = catch_unwind(AssertUnwindSafe(|| {
+        draft.migrate(ROWS_IN_TURN, end_step, || migrate(draft, from))
+    }));
     // A row with a member that this build lacks waits for another build, and is no fault of this one's.
     if ended.as_ref().map_or_else(|panic| !panic.is::<Unreadable>(), Result::is_err) {
         rows.note_unmigrated();
@@ -114,7 +121,7 @@ impl MigrationThread {
             };
             let ended = catch_unwind(AssertUnwindSafe(|| {
                 turns.await_step();
-                draft.migrate(end_step, || migrate(&draft, from))
+                draft.migrate(ROWS_PER_STEP, end_step, || migrate(&draft, from))
             }));
             let any_client = Caller::Server(String::new());
             let ended = ended.unwrap_or_else(|panic| Err(failure_of_panic(panic, &any_client)));

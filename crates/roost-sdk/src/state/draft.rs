@@ -18,9 +18,7 @@ const ITEM_OVERHEAD_BYTES: usize = 16;
 /// A message is logged with the full names of both ends, and a turn's messages must fit one entry.
 const ENVELOPE_BYTES: usize = 64;
 
-/// A step of a migration ends once it has used so many rows, or so many bytes. In TypeScript that
-/// takes about 2 ms.
-const STEP_ROWS: usize = 512;
+/// A step of a migration ends once it has used its rows, or so many bytes.
 const STEP_BYTES: usize = 256 << 10;
 
 type EndStep = Rc<dyn Fn(&Draft)>;
@@ -42,7 +40,8 @@ pub struct Draft {
     pub(crate) guard: Guard,
     /// Only while a migration runs.
     end_step: RefCell<Option<EndStep>>,
-    step_rows: Cell<Option<usize>>,
+    /// How many the step has used, and may use.
+    step_rows: Cell<Option<(usize, usize)>>,
     /// Whenever it changes, the stored rows have.
     pub(super) steps_taken: Cell<u64>,
 }
@@ -77,11 +76,12 @@ impl Draft {
     /// Runs a migration, and `end_step` between each two of its steps. Each step has a turn's limits.
     pub(crate) fn migrate<T>(
         &self,
+        rows_per_step: usize,
         end_step: impl Fn(&Self) + 'static,
         migration: impl FnOnce() -> T,
     ) -> T {
         self.end_step.replace(Some(Rc::new(end_step)));
-        self.step_rows.set(Some(0));
+        self.step_rows.set(Some((0, rows_per_step)));
         let ended = self.guard.migrate(migration);
         self.step_rows.set(None);
         ended
@@ -90,12 +90,12 @@ impl Draft {
     /// Comes before each use of a row, which is to write so many bytes.
     #[inline]
     pub(super) fn pace(&self, bytes: usize) {
-        let Some(rows) = self.step_rows.get() else { return };
+        let Some((rows, most)) = self.step_rows.get() else { return };
         let bytes = bytes + self.read_bytes.get() + self.written_bytes.get();
-        if rows >= STEP_ROWS || rows > 0 && bytes > STEP_BYTES {
+        if rows >= most || rows > 0 && bytes > STEP_BYTES {
             self.end_migration_step();
         }
-        self.step_rows.update(|rows| rows.map(|rows| rows + 1));
+        self.step_rows.update(|rows| rows.map(|(rows, most)| (rows + 1, most)));
     }
 
     /// The migration that is running may pause here.
@@ -103,7 +103,7 @@ impl Draft {
     pub fn end_migration_step(&self) {
         let end_step = self.end_step.borrow().clone();
         end_step.expect("a migration is running")(self);
-        self.step_rows.set(Some(0));
+        self.step_rows.update(|rows| rows.map(|(_, most)| (0, most)));
         self.read_bytes.set(0);
         self.written_bytes.set(0);
     }
