@@ -55,12 +55,18 @@ impl Program {
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
             let stand_in_handler = js.eval(stand_in_handler, "stand-in.js")?;
+            js.eval(include_str!("shapes.js"), "shapes.js")?;
             js.eval(code, BUNDLE)?;
             js.run_jobs()?;
             let global = js.global()?;
             let linked = js.get_named(global, EXPORTS)?;
             wasmtime::ensure!(linked.tag() == Tag::Object, "it was not made by `roost-bundle`");
             let exports = read_exports(js, linked, stand_in_handler)?;
+            let (Description { fields, methods, .. }, Exports { atoms, .. }) = &exports;
+            let passed = methods.iter().flat_map(|it| [&it.args, &it.returns]);
+            for declared in fields.iter().map(|it| &it.value).chain(passed) {
+                declared.keep_shapes(js, atoms)?;
+            }
             js.eval(include_str!("tasks/body.js"), "body.js").map(|_| exports)
         });
         let (image, (description, exports)) =

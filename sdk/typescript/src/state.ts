@@ -118,8 +118,12 @@ export class List<Out, In = Out> extends Field {
 
   /** The items at position `from` and after, read as they are asked for. */
   *range({ from = 0, reverse = false } = {}): Generator<Out, void> {
-    for (const entry of entries<number, Out>(this, { from: Math.max(from, 0), reverse }))
+    const scan = host.scan(this.place, Math.max(from, 0), false, undefined, false);
+    for (;;) {
+      const entry = host.next<number, Out>(scan, reverse);
+      if (entry === undefined) return;
       yield entry[1];
+    }
   }
 
   [Symbol.iterator](): Generator<Out, void> {

@@ -130,7 +130,10 @@ pub fn call(js: &mut Js, [method, id, args, options, each_time]: Arguments) -> R
     let method = listed(&scope.program.description.methods, method, "method")?;
     let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
     let call = scope.program.take_call(js, method, args)?;
-    let options: CallOptions = scope.program.take(js, Type::ANY, options, "object")?.read_as()?;
+    let options = match scope.program.take(js, Type::ANY, options, "object")? {
+        Data::Map(none) if none.is_empty() => CallOptions::default(),
+        given => given.read_as()?,
+    };
     // Not among the options, since release 0.4.0 refuses one that it does not know.
     let each_time = scope.program.take(js, Type::ANY, each_time, "object")?;
     let each_time: Option<bool> = each_time.read_as()?;

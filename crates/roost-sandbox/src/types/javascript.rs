@@ -8,6 +8,9 @@ use super::check::{Checker, Seen, Source};
 use super::{Bounds, Data, Mismatch, Name, Type};
 use crate::vm::{Atom, Js, ObjectClass, Tag, Value};
 
+/// Keeping the shapes of an object takes the square of their number.
+const MAX_KEPT_MEMBERS: usize = 16;
+
 impl Type {
     /// `atoms` has the engine's form of each [`Name`] of the app.
     pub fn take(
@@ -23,6 +26,23 @@ impl Type {
     pub fn member_named(&self, atoms: &[Atom], atom: Atom) -> Option<&str> {
         let mut names = self.members().iter().map(|it| &it.name);
         names.find(|name| atoms[name.place] == atom).map(|name| &*name.text)
+    }
+
+    /// Leaves objects in the image with each start of the members of each object in the type. The engine then
+    /// finds those shapes as it adds a member, where it would build and drop them in every run.
+    pub fn keep_shapes(&self, js: &mut Js, atoms: &[Atom]) -> Result<()> {
+        let members = match self.when_present() {
+            Self::Array { item, .. } => return item.keep_shapes(js, atoms),
+            other => other.members(),
+        };
+        for (last, member) in members.iter().enumerate().take(MAX_KEPT_MEMBERS) {
+            let object = js.object()?;
+            for member in &members[..=last] {
+                js.define(object, atoms[member.name.place], Value::UNDEFINED)?;
+            }
+            member.value.keep_shapes(js, atoms)?;
+        }
+        Ok(())
     }
 
     /// A bound of a range: a key, or the first parts of a tuple.
@@ -88,7 +108,6 @@ impl Data {
 struct Reader<'a, 'js> {
     js: &'a mut Js<'js>,
     atoms: &'a [Atom],
-    to_json: Option<Atom>,
     /// The references that reading has taken.
     held: Vec<Value>,
     /// No more than the length of the value's JSON. One small array can hold another many times over,
@@ -103,7 +122,7 @@ impl<'a, 'js> Reader<'a, 'js> {
         bounds: Bounds,
         check: impl FnOnce(&mut Checker<Self>) -> Result<Data>,
     ) -> Result<Data> {
-        let reader = Self { js, atoms, to_json: None, held: Vec::new(), bytes: 0 };
+        let reader = Self { js, atoms, held: Vec::new(), bytes: 0 };
         let mut checker = Checker::new(reader, bounds);
         let data = check(&mut checker)?;
         let Self { js, held, .. } = checker.source;
@@ -186,11 +205,7 @@ impl Source for Reader<'_, '_> {
     }
 
     fn json_form(&mut self, object: Value) -> Result<Seen<Self>> {
-        let to_json = match self.to_json {
-            Some(atom) => atom,
-            None => *self.to_json.insert(self.js.atom("toJSON")?),
-        };
-        let Some(form) = self.js.call_method(object, to_json)? else {
+        let Some(form) = self.js.call_to_json(object)? else {
             return Ok(Seen::Object(object));
         };
         self.hold(form);

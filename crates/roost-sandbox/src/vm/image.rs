@@ -169,6 +169,8 @@ impl Suspended {
         let stack = instance.stack();
         let Instance { store, memory, .. } = instance;
         self.lines.clear();
+        // About so many differ for each part that was written.
+        self.lines.reserve(3 * written.len());
         memory.take_changes(store, image, written, |at, contents| {
             if at < stack.start || at + contents.len() > stack.end {
                 self.lines.push((at as u32, *contents));

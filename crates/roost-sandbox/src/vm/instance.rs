@@ -101,7 +101,8 @@ impl Instance {
         let runtime = api.get_runtime.call(&mut self.store, ())?;
         let context = api.get_context.call(&mut self.store, ())?;
         let scratch = self.js().allocate(SCRATCH_BYTES)?;
-        self.store.data_mut().roots = Roots { runtime, context, scratch };
+        self.store.data_mut().roots = Roots { runtime, context, scratch, to_json: 0 };
+        self.store.data_mut().roots.to_json = self.js().atom("toJSON")?.0;
         // QuickJS has now seeded its hashes and noted the time. Nothing else may, since whatever is in
         // the image is the same in every turn.
         self.store.data_mut().clock = Clock::Denied("code outside a handler");

@@ -68,7 +68,7 @@ api! {
     is_proxy = JS_IsProxy(u64) -> i32;
     new_atom = JS_NewAtomLen(u32, u32, u32) -> u32;
     value_to_atom = JS_ValueToAtom(u32, u64) -> u32;
-    atom_to_string = JS_AtomToString(u32, u32) -> u64;
+    atom_to_c_string = JS_AtomToCStringLen(u32, u32, u32) -> u32;
     define_property = JS_DefinePropertyValue(u32, u64, u32, u64, i32) -> i32;
     get_property = JS_GetProperty(u32, u64, u32) -> u64;
     get_own_property = JS_GetOwnProperty(u32, u32, u64, u32) -> i32;
@@ -92,6 +92,8 @@ pub(super) struct Roots {
     pub runtime: u32,
     pub context: u32,
     pub scratch: u32,
+    /// An atom.
+    pub to_json: u32,
 }
 
 /// An exception on its way through the host.
@@ -191,10 +193,10 @@ impl<'a> Js<'a> {
         self.checked(value)
     }
 
-    /// As `object[name]()`, or `None` if that is no function. It passes no arguments, so a host
+    /// As `object.toJSON()`, or `None` if that is no function. It passes no arguments, so a host
     /// function may use it.
-    pub fn call_method(&mut self, object: Value, name: Atom) -> Result<Option<Value>> {
-        let method = self.get(object, name)?;
+    pub fn call_to_json(&mut self, object: Value) -> Result<Option<Value>> {
+        let method = self.get(object, Atom(self.roots.to_json))?;
         let is_function = method.tag() == Tag::Object && call!(self.is_function(method.0))? != 0;
         let result = is_function.then(|| call!(self.call(method.0, object.0, 0, 0))).transpose()?;
         self.free(method)?;
@@ -390,8 +392,8 @@ impl Js<'_> {
     }
 
     pub fn name_of(&mut self, key: Atom) -> Result<Option<String>> {
-        let name = call!(self.atom_to_string(key.0))?;
-        self.text(Value(name))
+        let at = call!(self.atom_to_c_string(self.roots.scratch, key.0))?;
+        Ok(String::from_utf8(self.output(at)?).ok())
     }
 
     /// As [`Self::text`], for a message, in which a broken character does no harm.

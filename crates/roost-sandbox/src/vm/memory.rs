@@ -64,12 +64,14 @@ impl Memory {
         let cards = &mut self.ledger.data_mut(store)[CARDS_OFFSET..][..size / CARD_BYTES];
         let mut written: Vec<Range<usize>> = Vec::with_capacity(64);
         for (nth, group) in cards.as_chunks_mut::<CARDS_AT_ONCE>().0.iter_mut().enumerate() {
+            let words = group.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it));
             // With no early exit, the fold is vectorised.
-            if group.iter().fold(0, |any, card| any | card) == 0 {
+            if words.clone().fold(0, |any, word| any | word) == 0 {
                 continue;
             }
-            let mut marks =
-                (0..).zip(&*group).fold(0, |all, (bit, &it)| all | u64::from(it) << bit);
+            // Each card is 0 or 1, so the product has the eight of a word in its top byte.
+            let bits = words.map(|word| word.wrapping_mul(0x0102_0408_1020_4080) >> 56);
+            let mut marks = bits.rev().fold(0, |all, byte| all << 8 | byte);
             while marks != 0 {
                 let start = (nth * CARDS_AT_ONCE + marks.trailing_zeros() as usize) * CARD_BYTES;
                 let end = size.min(start + CARD_BYTES + OVERHANG_BYTES);

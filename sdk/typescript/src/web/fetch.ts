@@ -5,7 +5,7 @@
 import { host } from "../host.js";
 import { view } from "./bytes.js";
 import { Blob, bytesOf, FormData, readForm, writeForm } from "./forms.js";
-import { cancel, completion } from "./operations.js";
+import { cancel, onCompletion } from "./operations.js";
 
 type Content = string | URLSearchParams | Blob | ArrayBuffer | ArrayBufferView | null | undefined;
 export type BodyInit = Content | FormData;
@@ -190,8 +190,6 @@ export class Response extends Body {
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 
-type Fetched = [error: string | undefined, head: ResponseInit, body: Uint8Array];
-
 export function fetch(input: string | URL | Request, init?: RequestInit): Promise<Response> {
   return new Promise((resolve, reject) => {
     const request = new Request(input, init);
@@ -203,7 +201,7 @@ export function fetch(input: string | URL | Request, init?: RequestInit): Promis
       cancel(operation);
       reject(signal.reason);
     });
-    const respond = ([error, head, body]: Fetched) => {
+    const respond = (error: string | undefined, head: ResponseInit, body: Uint8Array) => {
       if (error !== undefined) throw new TypeError(`fetch failed: ${error}`);
       const { status, statusText } = head;
       // A server may give a status that the constructor would refuse, such as 999.
@@ -214,6 +212,12 @@ export function fetch(input: string | URL | Request, init?: RequestInit): Promis
       }
       return response;
     };
-    completion<Fetched>(operation).then(respond).then(resolve, reject);
+    onCompletion(operation, (error: string | undefined, head: ResponseInit, body: Uint8Array) => {
+      try {
+        resolve(respond(error, head, body));
+      } catch (thrown) {
+        reject(thrown);
+      }
+    });
   });
 }
