@@ -49,7 +49,6 @@ impl Engine {
         config.max_wasm_stack(NATIVE_STACK_BYTES);
         // A failure shows the JavaScript stack, so the engine's own frames are never wanted.
         config.wasm_backtrace_max_frames(None).generate_address_map(false);
-        config.compiler_inlining(wasmtime::Inlining::Yes);
         let compiler = wasmtime::Engine::new(&config)?;
         let compile = |name: &str, wasm: &[u8]| {
             let module =

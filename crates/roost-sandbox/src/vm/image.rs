@@ -113,7 +113,6 @@ impl Image {
             Some(idle.swap_remove(position).1)
         });
         let mut instance = idle.map_or_else(|| self.new_instance(), Ok)?;
-        instance.memory.leak(&mut instance.store);
         let state = instance.store.data_mut();
         state.budget = Budget::new(run.cpu, self.memory.len() - HEADROOM_BYTES + RUN_BYTES);
         (state.clock, state.scope, state.promises_denied) = (run.clock, Some(run.scope), None);
@@ -157,15 +156,7 @@ fn prepare_heap(js: &mut Js) -> Result<()> {
     let runtime = js.roots.runtime;
     js.api.run_gc.call(&mut js.store, (runtime,))?;
     let headroom = js.allocate(HEADROOM_BYTES as u32)?;
-    // A run's blocks then lie side by side, in few cards and lines of the cache.
-    for bytes in [1 << 12, 1 << 7, 1] {
-        while js.allocate(bytes)? < headroom {}
-    }
     js.api.free.call(&mut js.store, (headroom,))?;
-    // The engine keeps small blocks in pools, one for each size.
-    for bytes in (8..=504).step_by(8) {
-        while js.api.js_malloc.call(&mut js.store, (js.roots.context, bytes))? < headroom {}
-    }
     let size = js.memory().all(&js.store).len();
     ensure!(size <= MAX_IMAGE_BYTES, "once loaded, an app may take {} MiB", MAX_IMAGE_BYTES >> 20);
     js.api.set_gc_threshold.call(&mut js.store, (runtime, (size + RUN_BYTES / 2) as u32))

@@ -140,11 +140,6 @@ impl Reencode for Rewriter {
             std::array::from_fn(|nth| next_local + nth as u32);
 
         let mut function = Function::new(locals);
-        // `JS_FreeValue` and `JS_FreeValueRT`, in the main module.
-        if self.parameter_counts.len() > 1000 && matches!(self.refuel_function + code.len(), 40 | 41) {
-            let (leaks, mut sink) = (MemArg { offset: 8, ..FUEL }, function.instructions());
-            sink.i32_const(0).i32_load(leaks).if_(BlockType::Empty).return_().end();
-        }
         for operator in body.get_operators_reader()? {
             use Operator::*;
             let (operator, sink) = (operator?, &mut function.instructions());

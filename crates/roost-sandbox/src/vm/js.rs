@@ -83,7 +83,6 @@ api! {
     free_c_string = JS_FreeCString(u32, u32) -> ();
     dup_value = JS_DupValue(u32, u64) -> u64;
     free_value = JS_FreeValue(u32, u64) -> ();
-    js_malloc = js_malloc(u32, u32) -> u32;
     js_free = js_free(u32, u32) -> ();
 }
 

@@ -54,11 +54,6 @@ impl Memory {
         Ok(())
     }
 
-    /// Has the engine free no value. Only fit for timing short runs.
-    pub fn leak(self, store: &mut impl AsContextMut) {
-        self.ledger.data_mut(store)[8] = 1;
-    }
-
     pub fn refuel(self, store: &mut impl AsContextMut) {
         self.ledger.data_mut(store)[..4].copy_from_slice(&FUEL.to_le_bytes());
     }
