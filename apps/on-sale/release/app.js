@@ -447,7 +447,7 @@ Content-Type: ${type2}\r
         cancel(operation);
         reject(signal.reason);
       });
-      const respond2 = ([error, head, body]) => {
+      const respond2 = (error, head, body) => {
         if (error !== void 0)
           throw new TypeError(`fetch failed: ${error}`);
         const { status, statusText } = head;
@@ -458,7 +458,13 @@ Content-Type: ${type2}\r
         }
         return response;
       };
-      completion(operation).then(respond2).then(resolve2, reject);
+      onCompletion(operation, (error, head, body) => {
+        try {
+          resolve2(respond2(error, head, body));
+        } catch (thrown) {
+          reject(thrown);
+        }
+      });
     });
   }
 
@@ -1079,8 +1085,13 @@ Content-Type: ${type2}\r
     }
     /** The items at position `from` and after, read as they are asked for. */
     *range({ from = 0, reverse = false } = {}) {
-      for (const entry2 of entries(this, { from: Math.max(from, 0), reverse }))
+      const scan = host.scan(this.place, Math.max(from, 0), false, void 0, false);
+      for (; ; ) {
+        const entry2 = host.next(scan, reverse);
+        if (entry2 === void 0)
+          return;
         yield entry2[1];
+      }
     }
     [Symbol.iterator]() {
       return this.range();
