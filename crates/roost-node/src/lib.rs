@@ -28,7 +28,7 @@
 //! | Far links | `net::link::far` | All other links, and handshakes with peers |
 //! | Shard | `exec::shard` | Led shards and their turns |
 //! | Copies | `driver::keeper_thread` | Snapshot copies, and their feeds to other nodes |
-//! | Watch | `front::watch::thread` | Watched methods. Client threads pass their results on |
+//! | Watch | `front::watch::thread` | Watched methods. More start when one is full. Client threads pass their results on |
 //! | Log and store | `roost-disk` | Checkpoints, and the syncs that the driver cannot start itself |
 //! | Effects and routes | `exec::tenant` | The app's async code |
 //! | Backup | `control::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
