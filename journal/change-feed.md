@@ -49,6 +49,25 @@ Any buyer can send NUL or `1e999999`, which `jsonb` refuses, and one refused row
 
 A resync deletes in one transaction. `TRUNCATE` would block queries throughout, and a swap of tables would drop users' indexes and views.
 
+## How fast it is
+
+A shard ships every 3 to 4 s, so with 20 shards the last whole cut should be about 3.5 s old. That is the floor, and the reader's poll adds up to 0.5 s.
+
+`scripts/time-feed URL --rate R --objects N --seconds S` runs one metro, the generator, the reader and PostgreSQL 15 with its default settings on one machine, in real time. The store is a folder. Each row is one run, and every run ended with the tables equal to an export.
+
+| Requests/s, objects | Cores | Behind: median, most | The reader's cores and MiB | The whole run again: JSON, tables | Present rows into tables |
+|---|---|---|---|---|---|
+| 500, 1,000 | Busy | 3.6, 4.4 s | 0.03, 58 | 4,955 lines: 0.4, 0.5 s | 2,729 in 0.8 s |
+| **41,665 (peak), 100,000** | 12 quiet | 3.8, 4.8 s | 0.09, 263 | 1.19 million: 2.7, 10.3 s | 508,000 in 8.7 s |
+| The same, with a node killed | 12 quiet | 3.9, 5.3 s | 0.10, 257 | 1.19 million: 2.9, 13.8 s | 507,000 in 10.7 s |
+| 10,000, a million | Busy | 3.9, 4.9 s | 0.05, 206 | 1.20 million: 8.3, 23.6 s | 1.12 million in 38.6 s |
+
+The runs at peak lasted 45 s. So the reader alone has room for about 15 such metros, and PostgreSQL for three or four. Reading and writing take turns, and one connection writes: those are the next limits. No feed of 240 sites was tried.
+
+With ten sites, the TypeScript on-sale at 1,000 requests/s, SeaweedFS as the store and a node joining, it was at most 4.3 s behind.
+
+Three alternating pairs on a busy machine could not tell what the notes cost: the same build gave 4,900 to 6,000 requests/s a core. In a profile at 15,000 requests/s, all of `vacate`, which makes them, had 4 of the nodes' 14,600 samples. That leaves out what members spend on applying them.
+
 ## What the tests found
 
 The simulator's story checks three things: the reader's data equals an export's after each step, no row comes twice, and each answered write is in the first change at or after its version. It found no bug in the feed. Three failures were the tests' own.

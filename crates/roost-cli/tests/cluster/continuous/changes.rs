@@ -126,6 +126,24 @@ async fn of_an_erased_object_it_gives_only_the_delete() {
 }
 
 #[tokio::test]
+async fn it_follows_an_object_from_one_store_to_another_and_never_goes_without_one() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [us, uk, away] = ["us", "uk", "away"].map(|it| disk.path().join(it).display().to_string());
+    let (client, london) = (cluster.client("nyc1-0"), "lon1,lon2,lon3,lon4,lon5");
+    cluster.roost(&["backup", "start", &us, "--also", &format!("{london}={uk}")]).await.ok();
+    changes(&cluster, "cursor", &[]).await.ok();
+    put(&client, "r@nyc1", 1).await;
+    let confine = ["move", "register", "r@nyc1", "lon1", "--confine", london, "--accept=old-bytes"];
+    cluster.roost(&confine).await.ok();
+    put(&client, "r@nyc1", 2).await;
+    std::fs::rename(&uk, &away).unwrap();
+    assert!(changes(&cluster, "cursor", &[]).await.error().contains(&uk));
+    std::fs::rename(&away, &uk).unwrap();
+    let lines = summary(changes(&cluster, "cursor", &[]).await);
+    assert_eq!(lines, json!([["written", "r@nyc1", null, 1], ["written", "r@nyc1", null, 2]]));
+}
+
+#[tokio::test]
 async fn a_reader_that_is_killed_misses_nothing_through_moves_and_failovers() {
     let mut cluster = Cluster::test_bed().await;
     let _store = backed_up(&cluster).await;

@@ -206,6 +206,28 @@ async fn a_resync_replaces_every_row_and_a_second_reader_is_refused() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: Debian's package, or `initdb` on the path"]
+async fn tenants_with_the_same_ids_stay_apart() {
+    let mut cluster = Cluster::production().await;
+    let (server, _store) =
+        (Postgres::create(&mut cluster, "UTF8").await, backed_up(&cluster).await);
+    cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
+    let token = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
+    let (ours, theirs) = (cluster.client("nyc1-0"), cluster.builder("nyc1-0").token(token).build());
+    let (theirs, url) = (theirs.unwrap(), server.url());
+    put(&ours, "r", "ours").await;
+    put(&theirs, "r", "theirs").await;
+    let before = super::moment().await;
+    put(&ours, "later", "ours").await;
+    ours.object("register", "r").delete().await.unwrap();
+    sync(&cluster, &url, &["--from", &before]).await.ok();
+    assert_eq!(server.rows().await, rows_of(&cluster, &[]).await);
+    sync(&cluster, &url, &["--from", &before, "--tenant", "rival", "--schema", "rival"]).await.ok();
+    let rows = server.query("select tenant, value from rival.register").await.unwrap();
+    assert_eq!(rows, [json!({"tenant": "rival", "value": "theirs"})]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: Debian's package, or `initdb` on the path"]
 async fn no_text_of_a_user_stops_the_feed_or_is_lost() {
     tokio::join!(store_odd_texts("UTF8"), store_odd_texts("SQL_ASCII"));
 }
