@@ -31,6 +31,11 @@ const SMALL_BYTES: usize = 16 << 10;
 /// Or than this, if it follows its users. A rush adds that much before it is known where it is from.
 const SMALL_TO_FOLLOW_BYTES: usize = 64 << 10;
 
+/// A large rush adds more. No copy could leave less for the last record than a round trip's writes,
+/// so the object goes at once if it is no larger than those would be, up to a limit.
+const BYTES_OF_A_WRITE: f32 = 512.0;
+const MOST_BYTES_IN_A_RUSH: usize = 1 << 20;
+
 /// A request that has been forwarded this often is chasing a moving object. The first forward may
 /// be just the registrar's.
 const CHASING_FORWARDS: u8 = 2;
@@ -94,18 +99,25 @@ impl Migrations<'_, '_> {
     ///
     /// The target cannot refuse it, so a confined object never goes this way. Nor does one that a
     /// chasing request has caught up with, or has lately missed here: the object is as quick as the
-    /// request, and might leave it behind at every stop.
+    /// request, and might leave it behind at every stop. But a rush takes hundreds of answers to begin.
     pub(super) fn depart_if_small(
         &mut self,
         object: &mut Object,
         destination: &Destination,
     ) -> bool {
-        let is_caught = object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS);
-        if is_caught || self.state.misses.is_on(self.txn.cx.now.instant, &object.key) {
-            return false;
-        }
-        let small_bytes = match destination.reason {
-            MoveReason::Demand(Evidence { follows: true, .. }) => SMALL_TO_FOLLOW_BYTES,
+        let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
+        let follows =
+            matches!(destination.reason, MoveReason::Demand(Evidence { follows: true, .. }));
+        let round_trip = map.rtt(self.txn.site(), map.shard_site(destination.shard));
+        let is_chased = || {
+            object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS)
+                || self.state.misses.is_on(now.instant, &object.key)
+        };
+        let small_bytes = match object.demand.writes_of_rush(round_trip, now.wall) {
+            Some(writes) if follows => ((writes * BYTES_OF_A_WRITE) as usize)
+                .clamp(SMALL_TO_FOLLOW_BYTES, MOST_BYTES_IN_A_RUSH),
+            _ if is_chased() => return false,
+            _ if follows => SMALL_TO_FOLLOW_BYTES,
             _ => SMALL_BYTES,
         };
         let page = self.txn.space(&object.space).page(b"", None, small_bytes);

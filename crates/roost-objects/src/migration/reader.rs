@@ -16,9 +16,8 @@ use crate::messages::MigrationChunk;
 use crate::rows::HEADER_ROW;
 use crate::txn::ChangeBuffer;
 
-/// What may be left for the cut-over after the first round. It doubles with each further one, up
-/// to a window, so that an object which changes quickly still gets away.
-const FIRST_REMAINDER_PAGES: usize = 2;
+/// So little is not worth another round.
+const SMALL_REMAINDER_PAGES: usize = 2;
 
 /// Which page goes next.
 pub enum Phase {
@@ -39,12 +38,13 @@ pub struct ChunkReader {
     pages: Pages,
     task: Option<ReadTask>,
     row_count: u32,
-    rounds: u32,
+    /// What the chunks of this round have carried.
+    round_bytes: usize,
 }
 
 impl ChunkReader {
     pub fn new(phase: Phase) -> Self {
-        Self { phase, pages: Pages::default(), task: None, row_count: 0, rounds: 0 }
+        Self { phase, pages: Pages::default(), task: None, row_count: 0, round_bytes: 0 }
     }
 
     /// Where the chunks so far end, if no changes are waiting. All that is `committed` has been
@@ -59,14 +59,17 @@ impl ChunkReader {
         !matches!(self.phase, Phase::Settling)
     }
 
-    /// For when the target has committed all that was sent. Says whether the changes since are few
-    /// enough to leave with the object, and otherwise begins another round.
+    /// For when the target has committed all that was sent. Says whether the changes since are to
+    /// leave with the object, and otherwise begins another round.
+    ///
+    /// No round leaves less than a round trip's changes, so rounds go on only while they halve what is left.
     pub fn end_round(&mut self, changed_bytes: usize, limits: Limits) -> bool {
-        let allowed = (FIRST_REMAINDER_PAGES * limits.page_bytes) << self.rounds.min(8);
-        if changed_bytes <= allowed.min(limits.window_bytes) {
+        let is_small = changed_bytes <= SMALL_REMAINDER_PAGES * limits.page_bytes;
+        let has_halved = changed_bytes <= self.round_bytes / 2;
+        if is_small || !has_halved && changed_bytes <= limits.window_bytes {
             return true;
         }
-        (self.phase, self.rounds) = (Phase::Draining, self.rounds + 1);
+        (self.phase, self.round_bytes) = (Phase::Draining, 0);
         false
     }
 
@@ -87,6 +90,19 @@ impl ChunkReader {
 
     /// `rows` and `attempts` are the object's as they are now.
     pub fn read(
+        &mut self,
+        key: &ObjectKey,
+        rows: SpaceView,
+        changes: &mut ChangeBuffer,
+        attempts: &Attempts,
+        limits: Limits,
+    ) -> (MigrationChunk, Weight) {
+        let (chunk, weight) = self.next_chunk(key, rows, changes, attempts, limits);
+        self.round_bytes += chunk.bytes();
+        (chunk, weight)
+    }
+
+    fn next_chunk(
         &mut self,
         key: &ObjectKey,
         rows: SpaceView,
@@ -162,6 +178,17 @@ mod tests {
     fn any_put(random: &mut Rng) -> Patch {
         Patch::default()
             .put(vec![b'x', random.u8(..40), random.u8(..40)], random.u64(..).to_string())
+    }
+
+    #[test]
+    fn rounds_go_on_only_while_they_halve_what_is_left() {
+        let ends = |(round_kib, changed_kib): (usize, usize)| {
+            let mut reader = ChunkReader::new(Phase::Settling);
+            reader.round_bytes = round_kib << 10;
+            reader.end_round(changed_kib << 10, Limits::default())
+        };
+        let rounds = [(9000, 10), (9000, 500), (500, 500), (9000, 9000)];
+        assert_eq!(rounds.map(ends), [true, false, true, false]);
     }
 
     #[test]

@@ -32,6 +32,9 @@ const MAX_LEAD: f32 = 32.0;
 /// Over one, so that the farthest site's requests have come in some number.
 const HEARD_AFTER_HEAD_STARTS: f32 = 1.25;
 
+/// A surge of so many requests is a rush. Each moment that it waits makes the object dearer to move.
+const RUSH: f32 = 256.0;
+
 #[derive(Debug)]
 pub(super) struct Challenge {
     /// Where its first request came from.
@@ -100,6 +103,10 @@ impl Challenge {
             self.tally.requests() >= LEAD_LOST_PER_OTHER * threshold.requests
                 && (!is_blind || self.lead >= MAX_LEAD)
         })
+    }
+
+    pub fn is_rush(&self) -> bool {
+        self.lead >= MAX_LEAD && self.tally.requests() >= RUSH
     }
 
     /// Whether requests that were sent as its first was could have come from every site by now. Until

@@ -177,6 +177,13 @@ impl Demand {
         self.challenge.as_ref().is_some_and(|challenge| challenge.has_convinced())
     }
 
+    /// How many writes it gets in `span`, if a rush is drawing it away.
+    pub fn writes_of_rush(&self, span: Duration, now: Timestamp) -> Option<f32> {
+        let challenge = self.challenge.as_ref().filter(|it| it.is_rush())?;
+        let lasted = now.since(challenge.tally.began()).max(Duration::from_millis(1));
+        Some(challenge.tally.writes() * span.div_duration_f32(lasted))
+    }
+
     fn wait(&self, situation: Situation<'_>) -> Wait {
         self.wait.unwrap_or_else(|| situation.hysteresis.wait())
     }
@@ -220,7 +227,7 @@ impl Demand {
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
         let has_won = has_lasted
-            || challenge.is_surge(wait.is_raised(now)) && challenge.has_heard_all(situation, now);
+            || challenge.is_surge(wait.is_raised(now)) && (challenge.is_rush() || challenge.has_heard_all(situation, now));
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }

@@ -81,6 +81,10 @@ impl Tally {
         self.requests
     }
 
+    pub(super) fn writes(&self) -> f32 {
+        self.writes
+    }
+
     pub fn sources(&self) -> impl ExactSizeIterator<Item = (SiteId, f32)> {
         self.sources.iter().copied()
     }

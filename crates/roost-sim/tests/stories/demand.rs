@@ -117,6 +117,14 @@ fn so_is_one_of_ten_thousand_writes_a_second() {
 }
 
 #[test]
+fn one_that_soon_outgrows_a_small_record_is_followed_in_little_more_than_one_round_trip() {
+    let mut crowd = Crowd::after_first_write(7, &metros(&[3; 5]), "nyc1");
+    let round_trip = crowd.sim.map().rtt(crowd.sim.site("nyc1"), crowd.sim.site("lon1"));
+    let waited = last_over(ms(20), &crowd.write(ms(300), 15_000, |_| "lon"));
+    assert!(waited < round_trip + ms(50), "{waited:?} with a round trip of {round_trip:?}");
+}
+
+#[test]
 fn a_rush_from_several_continents_takes_a_new_object_to_most_of_its_buyers_in_one_move() {
     let world = Topology::parse(include_str!("../../../../topologies/world-30.json")).unwrap();
     // Of each ten buyers a few are nearer to the office than the rest, and so are heard first.
