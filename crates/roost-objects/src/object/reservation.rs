@@ -7,7 +7,7 @@
 //!
 //! Unless its call was logged anyway, each grant, renewal and move spends from the node's
 //! [`Allowance`], and buys one [`RESERVATION_LIFETIME`]. So callers who write nothing can make a
-//! cluster hold at most 310,000 reservations for each of its nodes, and write 1,000 a second.
+//! cluster hold at most 305,000 reservations for each of its nodes, and write 1,000 a second.
 
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ impl Reservation {
     }
 }
 
-/// The reservations that one node may write: 1,000 a second, in bursts of up to 10,000. When a sale
+/// The reservations that one node may write: 1,000 a second, in bursts of up to 5,000. When a sale
 /// opens, everybody is new at once.
 #[derive(Default)]
 pub struct Allowance(TokenBucket);
@@ -70,7 +70,7 @@ pub struct Allowance(TokenBucket);
 impl Allowance {
     /// Returns whether there was any left.
     pub fn spend(&mut self, now: Instant) -> bool {
-        self.0.spend(now, Duration::from_millis(1), Duration::from_secs(10))
+        self.0.spend(now, Duration::from_millis(1), Duration::from_secs(5))
     }
 }
 
@@ -113,9 +113,9 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_gets_ten_thousand_at_once_and_a_thousand_a_second() {
+    fn a_flood_gets_five_thousand_at_once_and_a_thousand_a_second() {
         let mut allowance = Allowance::default();
         let times = (0..100_000).map(|nth| Instant::default() + Duration::from_micros(nth * 100));
-        assert_eq!(times.filter(|&now| allowance.spend(now)).count(), 19_999);
+        assert_eq!(times.filter(|&now| allowance.spend(now)).count(), 14_999);
     }
 }

@@ -222,16 +222,16 @@ fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
     let [gateway, registrar] = ["nyc1", "lon2"].map(|site| sim.node(site));
     let ids = (0..).map(|n| Object::new(Class::Register, &format!("guess-{n}")));
     let ids: Vec<_> =
-        ids.filter(|it| sim.registrar(&it.key) == Some(registrar)).take(3000).collect();
+        ids.filter(|it| sim.registrar(&it.key) == Some(registrar)).take(7000).collect();
     sim.demand_answers_but_from(&[]);
-    for batch in ids.chunks(30) {
+    for batch in ids.chunks(70) {
         batch.iter().for_each(|id| _ = sim.begin(gateway, Ask::new(id, Call::Get)));
         sim.run_for(ms(5));
     }
     sim.run_for(secs(1));
     assert_eq!(sim.requests_in_flight(), 0);
     let held = ids.iter().filter(|id| sim.owner(&id.key).is_some()).count();
-    assert!((1000..=1500).contains(&held), "{held} in half a second");
+    assert!((5000..=5500).contains(&held), "{held} in half a second");
 }
 
 #[test]
