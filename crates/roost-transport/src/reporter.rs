@@ -11,6 +11,10 @@ use roost_types::time::Instant;
 
 use super::budget::{HedgeBudget, RACE_COST};
 
+/// A lost packet puts a link on its next detour until a probe brings it back. Told at once, that
+/// would have shards change their leaders twice.
+const LONGER_DETOUR_LASTS: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(super) struct Reporter {
     /// The links that are slow, or whose healing is yet to be told.
@@ -27,8 +31,11 @@ struct DueReport {
 impl Reporter {
     /// With `None`, the link is not slow.
     pub fn note(&mut self, now: Instant, peer: NodeId, rtt: Option<Duration>) {
-        if self.links.get(&peer).and_then(|report| report.rtt) != rtt {
-            self.links.insert(peer, DueReport { rtt, due: now });
+        let former = self.links.get(&peer).and_then(|report| report.rtt);
+        if former != rtt {
+            let due =
+                if former.is_some() && rtt > former { now + LONGER_DETOUR_LASTS } else { now };
+            self.links.insert(peer, DueReport { rtt, due });
         }
     }
 
