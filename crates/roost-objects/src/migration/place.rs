@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use roost_api::runtime::Failure;
 use roost_storage::Patch;
-use roost_types::cluster::{ClusterMap, Slot};
+use roost_types::cluster::{ClusterMap, MEMBERS, Slot};
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Location, Operation, Placement, Problem, Verdict};
 use roost_types::time::age;
@@ -55,16 +55,25 @@ impl Migrations<'_, '_> {
         }
         let map = &*self.txn.cx.map;
         let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
-        let allows = |site| shard_for(site).is_some();
         let (here, instant) = (self.txn.site(), self.txn.cx.now.instant);
-        let turns = object.rate.per_second(instant);
-        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one.
-        let neighbour_in =
-            |site| map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site));
-        let surcharge = |site| {
-            neighbour_in(site)
-                .map_or(0.0, |it| self.budget.lock().loads.surcharge(instant, it, turns))
+        // A shard whose links to its members are slow would only pass the lead on.
+        let is_slowed = |site| {
+            let mut members = map.site(site).nearest.iter().take(MEMBERS - 1);
+            members.any(|&it| self.txn.cx.measured_rtt(site, it) > map.rtt(site, it))
         };
+        let allows = |site| shard_for(site).is_some() && !is_slowed(site);
+        let turns = object.rate.per_second(instant);
+        let is_hot = object.demand.heat.is_hot();
+        let surcharge_at = |node| self.budget.lock().loads.surcharge(instant, node, turns);
+        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one. A hot
+        // object goes on from its lane to whichever node of the site has room.
+        let neighbour_in = |site| {
+            let lane = map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site))?;
+            let siblings = map.site(site).nodes.iter().copied().filter(|&it| is_hot && it != lane);
+            let nodes = std::iter::once(lane).chain(siblings);
+            nodes.min_by(|&a, &b| surcharge_at(a).total_cmp(&surcharge_at(b)))
+        };
+        let surcharge = |site| neighbour_in(site).map_or(0.0, surcharge_at);
         let hysteresis = header.hysteresis;
         let situation =
             Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
@@ -74,8 +83,9 @@ impl Migrations<'_, '_> {
                 let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
                 let mut is_rationed = false;
                 if let Some(neighbour) = neighbour_in(site) {
+                    let is_for_users = evidence.is_for_users(surcharge(site));
                     let mut budget = self.budget.lock();
-                    is_rationed = !evidence.follows && budget.loads.is_any_busy(instant);
+                    is_rationed = !is_for_users && budget.loads.is_any_busy(instant);
                     if is_rationed && !budget.admits_rationed(instant, &object.key) {
                         return;
                     }

@@ -32,9 +32,15 @@ const MOST_SPOTS: usize = 256;
 pub struct HeatMeter {
     since: Option<Instant>,
     spent: Duration,
+    was_hot: bool,
 }
 
 impl HeatMeter {
+    /// As last measured.
+    pub fn is_hot(&self) -> bool {
+        self.was_hot
+    }
+
     /// Returns the object's heat, if that has just been measured and is high.
     pub fn on_call(&mut self, now: Instant, took: Duration) -> Option<f32> {
         let span = now - *self.since.get_or_insert(now);
@@ -42,8 +48,9 @@ impl HeatMeter {
         if self.spent < MEASURED_EVERY {
             return None;
         }
-        let spent = std::mem::replace(self, Self { since: Some(now), spent: Duration::ZERO }).spent;
-        Some(spent.div_duration_f32(span.max(spent))).filter(|&heat| heat >= HOT)
+        let heat = self.spent.div_duration_f32(span.max(self.spent));
+        *self = Self { since: Some(now), spent: Duration::ZERO, was_hot: heat >= HOT };
+        self.was_hot.then_some(heat)
     }
 }
 

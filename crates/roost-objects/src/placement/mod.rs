@@ -102,6 +102,12 @@ impl Evidence {
         }
     }
 
+    /// Whether the move brings the object much nearer its users, given the `surcharge` that its saving
+    /// allows for. Load cannot cause such moves, and each leaves less to gain, so they need no ration.
+    pub fn is_for_users(self, surcharge: f32) -> bool {
+        self.follows || cost::millis(self.saving) + surcharge >= load::BUSY_MS
+    }
+
     pub fn is_scattered(self) -> bool {
         self.far_share >= SCATTERED
     }
@@ -227,7 +233,8 @@ impl Demand {
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
         let has_won = has_lasted
-            || challenge.is_surge(wait.is_raised(now)) && (challenge.is_rush() || challenge.has_heard_all(situation, now));
+            || challenge.is_surge(wait.is_raised(now))
+                && (challenge.is_rush() || challenge.has_heard_all(situation, now));
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }

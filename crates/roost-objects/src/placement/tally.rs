@@ -93,15 +93,10 @@ impl Tally {
         self.sources().filter(|&(site, _)| matches(site)).map(|(_, count)| count).sum()
     }
 
-    /// A few requests say little of the mix, so one write and one read are added to them.
-    fn costs<'a>(&self, situation: Situation<'a>, owner: SiteId) -> Costs<'a> {
-        Costs::new(situation, owner, (self.writes + 1.0) / (self.requests + 2.0))
-    }
-
     /// The object had a reason to be where it is, which counts as one request from there.
     pub(super) fn saving(&self, situation: Situation<'_>, rival: SiteId) -> Saving {
         let site = situation.site;
-        let (here, there) = (self.costs(situation, site), self.costs(situation, rival));
+        let (here, there) = (Costs::new(situation, site), Costs::new(situation, rival));
         let (mut sum, mut stakes, mut squares) = (0.0, 0.0, 0.0);
         for (source, count) in self.sources().chain([(site, 1.0)]) {
             let saved = here.of_request_from(source) - there.of_request_from(source);
@@ -126,7 +121,7 @@ impl Tally {
         sites.sort_unstable();
         sites.dedup();
         let priced = |owner| {
-            let costs = self.costs(situation, owner);
+            let costs = Costs::new(situation, owner);
             let each = self.sources().map(|(source, count)| count * costs.of_request_from(source));
             (each.sum::<f32>(), owner)
         };

@@ -50,3 +50,31 @@ fn one_visitor_does_not_take_an_object_from_a_crowd_as_soon_as_from_one_user() {
     };
     assert_eq!([after(1), after(5)], [Some(3), Some(7)]);
 }
+
+#[test]
+fn an_object_goes_to_the_next_metro_for_its_slowest_callers_though_all_nodes_are_busy() {
+    let topology = Topology::parse(include_str!("../../../../topologies/rough-240.json"));
+    let map = &ClusterMap::found(&topology.unwrap(), 1);
+    let site = |name| map.site_named(name).unwrap();
+    let situation = Situation {
+        map,
+        site: site("ams2"),
+        hysteresis: Hysteresis::default(),
+        allows: &|_| true,
+        surcharge: &|_| load::BUSY_MS,
+    };
+    // Too few are in Frankfurt for the object to follow them.
+    let callers = ["fra1", "ams2", "fra2", "fra4", "ams6", "fra5", "nyc1", "fra7"].map(site);
+    let mut demand = Demand::default();
+    let (to, evidence) = (0..2000)
+        .find_map(|millis| {
+            let (from, now) = (callers[millis % 8], NOW + Duration::from_millis(millis as u64));
+            match demand.on_request(situation, from, millis % 3 == 0, now) {
+                Advice::Move(to, evidence) => Some((to, evidence)),
+                Advice::Wait | Advice::Stay => None,
+            }
+        })
+        .expect("it moves");
+    assert!(map.site(to).name.starts_with("fra") && !evidence.follows);
+    assert!(evidence.is_for_users(load::BUSY_MS));
+}

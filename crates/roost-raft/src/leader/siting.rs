@@ -8,23 +8,21 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::cluster::MEMBERS;
+use roost_types::cluster::{MEMBERS, risk_of_lateness};
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
 
 use crate::roster;
 
-/// A request that spends `SAFE` on the network is answered within 10 ms. One that spends `LATE` is
-/// not, since jitter, a disk and the threads take time too. Both are fitted to real processes.
-const SAFE: Duration = Duration::from_micros(5000);
-const LATE: Duration = Duration::from_micros(8500);
+/// What a relay adds to a round trip: two waits for its batch, and two more links' jitter.
+const RELAYING: Duration = Duration::from_micros(600);
 /// No member could answer in time a gateway that is this far from the shard's own site.
 const OUT_OF_REACH: Duration = Duration::from_micros(9500);
 
 /// A handover must spare this share of the requests. It and the handover back each hold requests
-/// up for 25 ms, and a fault may last no more than a second.
-const MARGIN: f32 = 0.05;
+/// up for about 15 ms, and a fault may last no more than a second.
+const MARGIN: f32 = 0.03;
 
 /// Fewer requests do not say where the users are.
 const SAMPLE: f32 = 12.0;
@@ -102,9 +100,10 @@ impl Siting {
         if cx.is_overworked() {
             return Some(here);
         }
-        let measured = |a, b| cx.measured_rtt(a, b);
-        let harm = self.late_share(home, members, measured)
-            - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
+        let measured = |a, b| with_relaying(cx, (a, b), cx.measured_rtt(a, b));
+        let mapped = |a, b| with_relaying(cx, (a, b), cx.map.rtt(a, b));
+        let harm =
+            self.late_share(home, members, measured) - self.late_share(home, members, mapped);
         if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
             return way_back;
         }
@@ -128,7 +127,7 @@ impl Siting {
     ) -> f32 {
         let assumed = members.iter().map(|&site| GatewayLoad { site, requests: 1.0 });
         let late = |GatewayLoad { site, requests }| {
-            requests * risk(network_time(site, leader, members, &rtt))
+            requests * risk_of_lateness(network_time(site, leader, members, &rtt))
         };
         let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();
         late / (self.requests + members.len() as f32)
@@ -147,9 +146,10 @@ fn network_time(
         followers.map(|&follower| rtt(leader, follower) + rtt(follower, gateway)).collect();
     ways.sort_unstable();
     let direct = rtt(gateway, leader);
-    ways.get(QUORUM - 2).map_or(LATE, |&back| (direct + back.max(direct)) / 2)
+    ways.get(QUORUM - 2).map_or(OUT_OF_REACH, |&back| (direct + back.max(direct)) / 2)
 }
 
-fn risk(time: Duration) -> f32 {
-    time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0).powi(3)
+/// For the round trip of some path between the two sites.
+fn with_relaying(cx: &Context, (a, b): (SiteId, SiteId), rtt: Duration) -> Duration {
+    if rtt == cx.map.direct_rtt(a, b) { rtt } else { rtt + RELAYING }
 }

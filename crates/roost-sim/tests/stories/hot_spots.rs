@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::Topology;
 use roost_core::ids::{NodeId, ShardId};
-use roost_sim::{Ask, Call, Class, Object, Seed, Sim, ms, secs};
+use roost_sim::{Ask, Call, Class, CpuCosts, Object, Seed, Sim, ms, secs, us};
 
 /// Of each object. The simulator's handlers take no time, so only its calls make an object hot.
 const HOT_RATE: u32 = 16_000;
@@ -17,13 +17,21 @@ struct Sale {
 
 impl Sale {
     fn new(objects: usize, nodes_per_site: u16, shard_threads: usize) -> Self {
+        Self::born_in(&vec!["nyc1"; objects], nodes_per_site, shard_threads)
+    }
+
+    /// One object in each of these sites.
+    fn born_in(sites: &[&str], nodes_per_site: u16, shard_threads: usize) -> Self {
         let world = Topology::parse(include_str!("../../../../topologies/one-metro.json"));
         let mut sim = Sim::threaded(Seed(7), &world.unwrap(), nodes_per_site, shard_threads);
         let site = sim.site("nyc1");
         let shard = sim.map().site(site).shards.first().copied();
-        let all = (0..).map(|nth| Object::new(Class::Register, &format!("r{nth}@nyc1")));
-        let objects = all.filter(|it| sim.map().home_shard(site, &it.key) == shard).take(objects);
-        let objects = Vec::from_iter(objects);
+        let mut numbers = 0..;
+        let objects = Vec::from_iter(sites.iter().map(|name| {
+            let named = |nth| Object::new(Class::Register, &format!("r{nth}@{name}"));
+            let mut all = numbers.by_ref().map(named);
+            all.find(|it| sim.map().home_shard(site, &it.key) == shard).unwrap()
+        }));
         for object in &objects {
             sim.call(sim.node("nyc1"), object, Call::Put { value: 0 }).expect("it is born");
         }
@@ -74,6 +82,15 @@ fn hot_objects_each_get_a_node_of_their_site_and_stay_there_as_they_cool() {
     assert_eq!(sale.call(ms(500), HOT_RATE), 2);
     assert_eq!(sale.spread(), (3, 3));
     assert_eq!(sale.call(ms(700), HOT_RATE) + sale.call(secs(1), 1000), 0);
+}
+
+#[test]
+fn a_hot_object_comes_to_its_users_site_if_any_node_there_has_room() {
+    let mut sale = Sale::born_in(&["nyc1", "nyc3"], 2, 0);
+    let costs = CpuCosts { read: us(35), write: us(35), ..CpuCosts::MEASURED.scaled(0.02) };
+    sale.sim.charge_for_cpu(costs);
+    assert_eq!(sale.call(ms(2500), HOT_RATE), 2);
+    assert_eq!(sale.spread(), (2, 2));
 }
 
 #[test]

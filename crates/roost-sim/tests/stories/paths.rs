@@ -143,7 +143,11 @@ struct Sale {
 impl Sale {
     fn new(seed: u64, home: &str, gateways: &[&str]) -> Self {
         let world = Topology::parse(include_str!("../../../../topologies/rough-30.json"));
-        let mut sim = Sim::in_world(Seed(seed), &world.unwrap(), 1);
+        Self::in_world(seed, world.unwrap(), home, gateways)
+    }
+
+    fn in_world(seed: u64, world: Topology, home: &str, gateways: &[&str]) -> Self {
+        let mut sim = Sim::in_world(Seed(seed), &world, 1);
         let register = Object::new(Class::Register, &format!("price@{home}"));
         let owner = sim.node(home);
         put(&mut sim, owner, &register, 1);
@@ -189,6 +193,27 @@ fn a_shard_is_led_from_next_door_while_the_way_round_its_slow_link_leaves_the_me
         assert_eq!(sale.sim.total(|counters| counters.moves), 0);
         sale.sim.finish();
     }
+}
+
+fn johannesburg() -> Topology {
+    let world = Topology::parse(include_str!("../../../../topologies/rough-240.json")).unwrap();
+    let kept = (0..world.sites.len()).filter(|&it| world.sites[it].name.starts_with("jnb"));
+    let row = |from: usize| kept.clone().map(|to| world.rtt_ms[from][to]).collect();
+    Topology {
+        sites: kept.clone().map(|it| world.sites[it].clone()).collect(),
+        rtt_ms: kept.clone().map(row).collect(),
+    }
+}
+
+#[test]
+fn so_is_one_whose_every_call_would_take_two_relays_within_the_metro() {
+    let names = ["jnb1", "jnb2", "jnb3", "jnb4", "jnb5"];
+    let mut sale = Sale::in_world(7, johannesburg(), "jnb2", &names);
+    sale.slow("jnb2", "jnb1");
+    sale.slow("jnb2", "jnb4");
+    sale.write(secs(1));
+    assert!(!sale.is_led_from("jnb2"));
+    assert_eq!(sale.write(secs(2)).1, 0);
 }
 
 #[test]

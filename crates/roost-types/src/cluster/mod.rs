@@ -1,6 +1,7 @@
 //! The sites, nodes and shards of a cluster, and what follows from them alone.
 
 mod distances;
+mod lateness;
 mod map;
 mod membership;
 mod noise;
@@ -15,6 +16,7 @@ mod waiver;
 mod wide;
 
 pub use distances::{Distances, LinkReport, REPORT_EVERY};
+pub use lateness::risk_of_lateness;
 pub use map::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 pub use membership::{MapChange, MembershipError};
 pub use noise::Noise;
