@@ -62,34 +62,13 @@ impl Rehearsal<'_> {
         let (sample_log, mut read_back) = (SampleLog::new()?, ReadBack::default());
         let mut clients = Clients::new(cluster, map, sample_log.recorder());
 
-        // TEMP
-        let homes = std::env::var("HOMES").unwrap_or_default();
-        let fams = std::env::var("FAMS").unwrap_or("scn".into());
-        let only = std::env::var("SALES")
-            .ok()
-            .map(|it| Vec::from_iter(it.split(',').map(|it| it.parse::<u32>().unwrap())));
-        let kept = Vec::from_iter(
-            map.sites().map(|site| homes.split(',').any(|it| map.name(site).starts_with(it))),
-        );
-        let keeps = |job: &Job| {
-            kept[job.object.home]
-                && fams.contains(job.object.family)
-                && job.mode == roost_check::Mode::Linearizable
-                && only.as_ref().is_none_or(|it| {
-                    job.object.family == 's' && it.contains(&(job.object.number / 3))
-                })
-        };
-        eprintln!("busy: {:?}", Vec::from_iter(busy.iter().map(|it| map.name(*it))));
-        let setup = plan.streams.iter().flat_map(|stream| stream.setup()).filter(keeps);
-        clients
-            .send_all(setup.inspect(|job| read_back.note(job)), self.rate.min(40e3) * BULK_SPEED);
+        let setup = plan.streams.iter().flat_map(|stream| stream.setup());
+        clients.send_all(setup.inspect(|job| read_back.note(job)), self.rate * BULK_SPEED);
         let start = clients.cluster.now() + (self.warmup * 1e6) as Micros;
         let window = Window { start, end: start + (self.seconds * 1e6) as Micros };
         clients.cluster.noise(plan.noise.unwrap_or_default());
         let (mut spell, mut is_measuring) = (None, false);
-        for (second, job) in
-            Schedule::new(&mut plan.streams, span[0], span[1], rng).filter(|it| keeps(&it.1))
-        {
+        for (second, job) in Schedule::new(&mut plan.streams, span[0], span[1], rng) {
             clients.wait_until(window.at(second));
             if std::mem::replace(&mut spell, plan.slow_links.spell_at(second)) != spell {
                 clients.cluster.slow(plan.slow_links.links_at(second), SLOW_RTT_MS);
@@ -103,7 +82,7 @@ impl Rehearsal<'_> {
         clients.cluster.mark();
         clients.cluster.slow(&[], SLOW_RTT_MS);
         clients.finish();
-        clients.send_all(read_back.into_jobs(), self.rate.min(40e3) * BULK_SPEED);
+        clients.send_all(read_back.into_jobs(), self.rate * BULK_SPEED);
         drop(clients);
 
         let slow_links = &plan.slow_links;

@@ -137,7 +137,6 @@ impl Totals {
     fn add(&mut self, history: &History<'_>, misses: &[Option<Miss>], id: &str) -> Result<()> {
         let group = self.study.as_mut().and_then(|study| study.observe(history));
         self.tally.add(history, misses, group);
-        temp_dump(history, misses);
         let Some(file) = &mut self.history_file else { return Ok(()) };
         for (Sample { object, site, owner, operation, .. }, miss) in
             history.samples.iter().zip(misses)
@@ -156,56 +155,6 @@ impl Totals {
         }
         Ok(())
     }
-}
-
-// TEMP
-fn temp_dump(history: &History<'_>, misses: &[Option<Miss>]) {
-    static FILE: std::sync::OnceLock<Option<File>> = std::sync::OnceLock::new();
-    let file = FILE.get_or_init(|| {
-        let path = std::env::var("DUMP").ok()?;
-        let spells: Vec<_> = (-20..200)
-            .map(|it| f64::from(it) / 10.0 + 0.05)
-            .map(|it| (it, history.slow_links.links_at(it)))
-            .collect();
-        std::fs::write(format!("{path}.slow"), serde_json::to_vec(&spells).unwrap()).unwrap();
-        File::create(path).ok()
-    });
-    let Some(mut file) = file.as_ref() else { return };
-    let mut out = Vec::new();
-    for ((s, reach), miss) in history.samples.iter().zip(&history.reaches).zip(misses) {
-        let second = history.window.second_of(s.due);
-        if !s.needs_owner() || second < -1.7 {
-            continue;
-        }
-        out.extend(s.object.number.to_le_bytes());
-        let kind = if s.counts_as_write() {
-            0
-        } else if s.is_write() {
-            1
-        } else {
-            2
-        };
-        out.extend([
-            s.object.class as u8,
-            s.object.family as u8,
-            s.object.home as u8,
-            s.site as u8,
-            s.owner.map_or(255, |it| it as u8),
-            *reach as u8,
-            kind,
-            miss.map_or(255, |it| it.cause as u8),
-        ]);
-        for x in [
-            second,
-            s.latency_ms(),
-            s.send_delay_ms(),
-            miss.map_or(0.0, |it| it.floor.three_hops_ms),
-            history.best_path_ms(s),
-        ] {
-            out.extend((x as f32).to_le_bytes());
-        }
-    }
-    file.write_all(&out).unwrap();
 }
 
 #[cfg(test)]
