@@ -121,7 +121,7 @@ impl Fanout {
             false if is_busy && is_unsteady() => QUORUM,
             false => 0,
         };
-        let limit = ranked.get(QUORUM - 2).map(|&(it, _)| it + OUT_OF_THE_RACE.max(it));
+        let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
         let fastest = ranked.iter().take(most).filter(|&&(latency, _)| Some(latency) <= limit);
         let mut racers = Racers::from_iter(fastest.map(|it| it.1));
         if racers.len() < ranked.len() {
