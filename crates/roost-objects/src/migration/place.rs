@@ -15,7 +15,7 @@ use super::{Destination, Migrations, site_on_time};
 use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
-use crate::placement::{Advice, Evidence, Hysteresis, Situation};
+use crate::placement::{Advice, BUSY_MS, Evidence, Hysteresis, Situation};
 
 const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
@@ -56,15 +56,15 @@ impl Migrations<'_, '_> {
         let map = &*self.txn.cx.map;
         let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
         let (here, instant) = (self.txn.site(), self.txn.cx.now.instant);
-        // A shard whose links to its members are slow would only pass the lead on.
-        let is_slowed = |site| {
-            let mut members = map.site(site).nearest.iter().take(MEMBERS - 1);
-            members.any(|&it| self.txn.cx.measured_rtt(site, it) > map.rtt(site, it))
-        };
-        let allows = |site| shard_for(site).is_some() && !is_slowed(site);
+        let allows = |site| self.suits(site, &object.key, &header.confined_to);
         let turns = object.rate.per_second(instant);
         let is_hot = object.demand.heat.is_hot();
-        let surcharge_at = |node| self.budget.lock().loads.surcharge(instant, node, turns);
+        let surcharge_at = |node| {
+            let budget = self.budget.lock();
+            let would_share = is_hot && budget.hot_spots.of_node(instant, map, node) > 0.0;
+            let surcharge = budget.loads.surcharge(instant, node, turns);
+            if would_share { surcharge.max(BUSY_MS) } else { surcharge }
+        };
         // Only nodes nearby tell of their load, so a far one is taken to be as full as this one. A hot
         // object goes on from its lane to whichever node of the site has room.
         let neighbour_in = |site| {
@@ -74,9 +74,9 @@ impl Migrations<'_, '_> {
             nodes.min_by(|&a, &b| surcharge_at(a).total_cmp(&surcharge_at(b)))
         };
         let surcharge = |site| neighbour_in(site).map_or(0.0, surcharge_at);
-        let hysteresis = header.hysteresis;
+        let (hysteresis, hash) = (header.hysteresis, object.key.stable_hash());
         let situation =
-            Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
+            Situation { map, site: here, hysteresis, hash, allows: &allows, surcharge: &surcharge };
         match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, evidence) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
@@ -107,6 +107,15 @@ impl Migrations<'_, '_> {
             }
             Advice::Move(..) | Advice::Wait => self.hasten(object, origin, delivery),
         }
+    }
+
+    /// Whether demand or load may take the object to the site. A shard whose links to its members are
+    /// slow would only pass the lead on.
+    pub(super) fn suits(&self, site: SiteId, key: &ObjectKey, confined_to: &[SiteId]) -> bool {
+        let cx = &self.txn.cx;
+        let is_slow = |&member: &SiteId| cx.measured_rtt(site, member) > cx.map.rtt(site, member);
+        shard_in(&cx.map, site, key, confined_to).is_some()
+            && !cx.map.site(site).nearest.iter().take(MEMBERS - 1).any(is_slow)
     }
 
     /// By what is known of the shard, and what a request from `origin` shows.

@@ -1,17 +1,17 @@
-//! Moves a [hot](crate::placement::HotSpots) object away from others, within its site.
+//! Moves a [hot](crate::placement::HotSpots) object away from others, within its site or its metro.
 //!
 //! Such a move is [rationed](super::ration), so it cannot feed an overload. It is cheap as a rush
 //! begins, and is given up if the object has grown large by then.
 
 use std::time::Duration;
 
-use roost_types::ids::ShardId;
+use roost_types::ids::{ShardId, SiteId};
 
 use super::confinement::would_lie_within;
 use super::{Destination, Migrations, PastMove};
 use crate::messages::MoveReason;
 use crate::object::{Life, Object};
-use crate::placement::HotSpot;
+use crate::placement::{HotSpot, Situation};
 use crate::rows::{PAST_MOVES_ROW, RowsExt};
 
 impl Migrations<'_, '_> {
@@ -23,12 +23,15 @@ impl Migrations<'_, '_> {
         let (hash, shard) = (object.key.stable_hash(), target.unwrap_or(self.txn.shard));
         let spot = HotSpot { object: hash, shard, heat };
         let has_lasted = self.budget.lock().hot_spots.note(now, spot);
-        self.tell_siblings();
+        self.tell_neighbours();
         if !(has_lasted && self.may_spread(object)) {
             return;
         }
         let map = &*self.txn.cx.map;
-        let shards = map.site(self.txn.site()).shards.iter().copied();
+        let is_crowded = self.budget.lock().hot_spots.is_crowded(now, map, self.txn.cx.me, spot);
+        let others = if is_crowded { self.sites_as_good(object) } else { Vec::new() };
+        let sites = std::iter::once(self.txn.site()).chain(others);
+        let shards = sites.flat_map(|site| &map.site(site).shards).copied();
         let shards = shards.filter(|&shard| self.could_take(object, shard));
         let mut budget = self.budget.lock();
         let cooler = budget.hot_spots.cooler_shard(now, map, spot, shards, budget.runners > 1);
@@ -39,12 +42,27 @@ impl Migrations<'_, '_> {
         self.begin_transfer(object, destination).is_rationed = true;
     }
 
-    fn tell_siblings(&mut self) {
+    fn sites_as_good(&self, object: &Object) -> Vec<SiteId> {
+        let Object { key, header, demand, .. } = object;
+        let situation = Situation {
+            map: &self.txn.cx.map,
+            site: self.txn.site(),
+            hysteresis: header.hysteresis,
+            hash: key.stable_hash(),
+            allows: &|site| !header.pinned && self.suits(site, key, &header.confined_to),
+            surcharge: &|_| 0.0,
+        };
+        demand.sites_as_good(situation, self.txn.cx.now.wall)
+    }
+
+    fn tell_neighbours(&mut self) {
         let cx = &*self.txn.cx;
         let spots = self.budget.lock().hot_spots.take_report(cx.now.instant, &cx.map, cx.me);
         if let Some(spots) = spots.filter(|_| cx.map.wire_8_in_force()) {
-            let siblings = cx.map.site(cx.site()).nodes.iter().filter(|&&node| node != cx.me);
-            siblings.for_each(|&node| self.txn.outputs.tell_hot_spots(node, spots.clone()));
+            let sites =
+                cx.map.neighbourhood(cx.site()).filter(|&it| cx.map.is_nearby(cx.site(), it));
+            let nodes = sites.flat_map(|site| &cx.map.site(site).nodes).filter(|&&it| it != cx.me);
+            nodes.for_each(|&node| self.txn.outputs.tell_hot_spots(node, spots.clone()));
         }
     }
 

@@ -1,9 +1,10 @@
-//! Keeps a site's hot objects apart, so that each has a thread to itself, on the node with most room.
+//! Keeps hot objects apart, so that each has a thread to itself, on the node with most room.
 //!
 //! A shard runs on one thread at a time, and an object's first shard is a hash of its id. An object's
 //! *heat* is the share of a thread that its calls take. A hot one goes to another node of its site, or
 //! else to another shard of its node, if that will then have clearly less heat than its own has now.
-//! So each move evens the site out, and an object that fills a thread by itself stays.
+//! A crowded node's may also go to another site of the metro. So each move evens the nodes out, and an
+//! object that fills a thread by itself stays.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const REPORTED_EVERY: Duration = Duration::from_millis(50);
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(500);
 /// The most heat that a taker may end with, as a share of the giver's.
 const CLEARLY_LESS: f32 = 0.8;
+/// From about 35,000 calls a second, a node's driver and links hold up each of them.
+const CROWDED: f32 = 0.35;
 const MOST_SPOTS: usize = 256;
 
 /// Measures one object's heat.
@@ -54,7 +57,7 @@ impl HeatMeter {
     }
 }
 
-/// The hot objects of a node's site.
+/// The hot objects of a node and of those nearby.
 #[derive(Default)]
 pub struct HotSpots {
     known: Vec<Known>,
@@ -68,7 +71,7 @@ struct Known {
 }
 
 impl HotSpots {
-    /// For what this node has measured, or a sibling has told of. An object that is moving counts in
+    /// For what this node has measured, or another has told of. An object that is moving counts in
     /// its target. Returns whether it has been hot in that shard for long enough to move.
     pub fn note(&mut self, now: Instant, spot: HotSpot) -> bool {
         self.known.retain(|it| now - it.last_seen < FORGOTTEN_AFTER);
@@ -82,7 +85,7 @@ impl HotSpots {
         now - first_seen >= MOVES_AFTER
     }
 
-    /// What to tell the other nodes of the site, if that is due.
+    /// What to tell the nodes nearby, if that is due.
     pub fn take_report(
         &mut self,
         now: Instant,
@@ -95,8 +98,18 @@ impl HotSpots {
         })
     }
 
-    /// The coolest of `shards`, if the object should go there. Unless the node `has_threads`, its own
-    /// shards would gain nothing.
+    pub fn of_node(&self, now: Instant, map: &ClusterMap, node: NodeId) -> f32 {
+        self.recent(now).filter(|it| anchor(map, it.shard) == Some(node)).map(|it| it.heat).sum()
+    }
+
+    /// Whether the node's heat is worth a longer way for the users of one of its objects.
+    pub fn is_crowded(&self, now: Instant, map: &ClusterMap, node: NodeId, spot: HotSpot) -> bool {
+        let heat = self.of_node(now, map, node);
+        heat >= CROWDED && spot.heat <= CLEARLY_LESS * heat
+    }
+
+    /// The first of the coolest `shards`, if the object should go there. Unless the node `has_threads`,
+    /// its own shards would gain nothing.
     pub fn cooler_shard(
         &self,
         now: Instant,
@@ -125,7 +138,7 @@ impl HotSpots {
     }
 }
 
-/// A sibling's map may be newer.
+/// Another node's map may be newer.
 fn anchor(map: &ClusterMap, shard: ShardId) -> Option<NodeId> {
     map.has_shard(shard).then(|| map.shard(shard).anchor)
 }

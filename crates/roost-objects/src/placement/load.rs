@@ -26,7 +26,7 @@ const CALM_MS: f32 = 0.4;
 /// until it is nearly full, and by then the objects that it has drawn are too large to send back.
 const BUSY: f32 = 0.5;
 /// What a busy neighbour costs at least. It is more than a metro's centre saves.
-pub(super) const BUSY_MS: f32 = 2.0;
+pub const BUSY_MS: f32 = 2.0;
 /// Longer waits are counted as this: they are a brief stall, or show only that the node is full.
 const FULL_MS: f32 = 4.0;
 /// How often a write waits for its owner's thread.

@@ -9,7 +9,7 @@
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 //!
 //! A node's `load` is part of the cost, so objects keep off a neighbour that is filling, and leave
-//! their own node when it is. Within a site, their `heat` keeps the hottest apart.
+//! their own node when it is. Their `heat` keeps the hottest apart, within a site or a metro.
 
 mod challenge;
 mod cost;
@@ -22,7 +22,7 @@ mod tally;
 
 use std::time::Duration;
 
-use roost_types::cluster::ClusterMap;
+use roost_types::cluster::{ClusterMap, MEMBERS};
 use roost_types::ids::SiteId;
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ use heat::HeatMeter;
 pub use heat::{HotSpot, HotSpots};
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
-pub use load::{LoadReport, Loads};
+pub use load::{BUSY_MS, LoadReport, Loads};
 pub use tally::Tally;
 
 /// Sites are compared whenever a tally has grown by this share, so a hot object pays next to
@@ -54,12 +54,18 @@ const SCATTERED: f32 = 0.35;
 /// No move is worth making for less than this for each request.
 const MIN_SAVING_MS: f32 = 0.25;
 
+/// What a node of its own is worth to each request of a hot object. It is less than
+/// [`BUSY_MS`], so the object is not drawn back.
+const ROOM_MS: f32 = 1.0;
+
 /// What the policy needs to know of an object, besides its demand.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
     pub map: &'a ClusterMap,
     pub site: SiteId,
     pub hysteresis: Hysteresis,
+    /// Of its id. Objects with the same users choose differently by it.
+    pub hash: u64,
     /// Whether the object may go to a site.
     pub allows: &'a dyn Fn(SiteId) -> bool,
     /// What load would add to each request in another site, in milliseconds. See [`Loads`].
@@ -105,7 +111,7 @@ impl Evidence {
     /// Whether the move brings the object much nearer its users, given the `surcharge` that its saving
     /// allows for. Load cannot cause such moves, and each leaves less to gain, so they need no ration.
     pub fn is_for_users(self, surcharge: f32) -> bool {
-        self.follows || cost::millis(self.saving) + surcharge >= load::BUSY_MS
+        self.follows || cost::millis(self.saving) + surcharge >= BUSY_MS
     }
 
     pub fn is_scattered(self) -> bool {
@@ -183,6 +189,19 @@ impl Demand {
         self.challenge.as_ref().is_some_and(|challenge| challenge.has_convinced())
     }
 
+    /// The other sites of its metro that would serve its users about as well, best first.
+    pub fn sites_as_good(&self, situation: Situation<'_>, now: Timestamp) -> Vec<SiteId> {
+        let Situation { map, site, hysteresis, allows, .. } = situation;
+        let metro =
+            map.site(site).nearest.iter().copied().take_while(|&it| map.share_a_metro(site, it));
+        let free = metro.filter(|&it| hysteresis.may_move(now) && allows(it));
+        let mut sites =
+            Vec::from_iter(free.map(|it| (self.history.saving(situation, it).mean, it)));
+        sites.retain(|&(saving, _)| saving >= -ROOM_MS);
+        sites.sort_by(|a, b| b.0.total_cmp(&a.0));
+        sites.into_iter().map(|(_, site)| site).collect()
+    }
+
     /// How many writes it gets in `span`, if a rush is drawing it away.
     pub fn writes_of_rush(&self, span: Duration, now: Timestamp) -> Option<f32> {
         let challenge = self.challenge.as_ref().filter(|it| it.is_rush())?;
@@ -228,7 +247,7 @@ impl Demand {
     }
 
     fn follow(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
-        let Situation { map, allows, .. } = situation;
+        let Situation { map, allows, hash, .. } = situation;
         let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
@@ -238,9 +257,14 @@ impl Demand {
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }
-        let rival = tally.candidates(situation).find(|&rival| allows(rival));
         let saving = |rival| tally.saving(situation, rival).mean;
-        let Some(rival) = rival.filter(|&rival| saving(rival) >= MIN_SAVING_MS) else {
+        // A sale's objects are rushed together, and none hears of the others until it has arrived.
+        let choices = if challenge.is_rush() { MEMBERS } else { 1 };
+        let mut rivals =
+            Vec::from_iter(tally.candidates(situation).filter(|&it| allows(it)).take(choices));
+        let least = rivals.first().map_or(0.0, |&best| saving(best) - ROOM_MS);
+        rivals.retain(|&rival| saving(rival) >= least.max(MIN_SAVING_MS));
+        let Some(rival) = (hash as usize).checked_rem(rivals.len()).map(|it| rivals[it]) else {
             self.challenge = None;
             return Some(Advice::Stay);
         };

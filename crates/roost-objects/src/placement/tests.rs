@@ -16,8 +16,14 @@ fn world() -> ClusterMap {
 fn writes_to_move(mut demand: Demand, hysteresis: Hysteresis, from: &str) -> Option<u64> {
     let map = &world();
     let from = map.site_named(from).unwrap();
-    let situation =
-        Situation { map, site: SiteId(0), hysteresis, allows: &|_| true, surcharge: &|_| 0.0 };
+    let situation = Situation {
+        map,
+        site: SiteId(0),
+        hysteresis,
+        hash: 0,
+        allows: &|_| true,
+        surcharge: &|_| 0.0,
+    };
     (1..100).find(|second| {
         let now = NOW + Duration::from_secs(*second);
         matches!(demand.on_request(situation, from, true, now), Advice::Move(..))
@@ -60,8 +66,9 @@ fn an_object_goes_to_the_next_metro_for_its_slowest_callers_though_all_nodes_are
         map,
         site: site("ams2"),
         hysteresis: Hysteresis::default(),
+        hash: 0,
         allows: &|_| true,
-        surcharge: &|_| load::BUSY_MS,
+        surcharge: &|_| BUSY_MS,
     };
     // Too few are in Frankfurt for the object to follow them.
     let callers = ["fra1", "ams2", "fra2", "fra4", "ams6", "fra5", "nyc1", "fra7"].map(site);
@@ -76,5 +83,5 @@ fn an_object_goes_to_the_next_metro_for_its_slowest_callers_though_all_nodes_are
         })
         .expect("it moves");
     assert!(map.site(to).name.starts_with("fra") && !evidence.follows);
-    assert!(evidence.is_for_users(load::BUSY_MS));
+    assert!(evidence.is_for_users(BUSY_MS));
 }

@@ -13,6 +13,7 @@ const HOT_RATE: u32 = 16_000;
 struct Sale {
     sim: Sim,
     objects: Vec<Object>,
+    gateways: Vec<NodeId>,
 }
 
 impl Sale {
@@ -35,20 +36,20 @@ impl Sale {
         for object in &objects {
             sim.call(sim.node("nyc1"), object, Call::Put { value: 0 }).expect("it is born");
         }
-        Self { sim, objects }
+        Self { gateways: vec![sim.node("nyc1")], sim, objects }
     }
 
     /// One call in eight writes. Every call must be answered. Returns the moves.
     fn call(&mut self, span: Duration, rate: u32) -> u64 {
-        let Self { sim, objects } = self;
-        let (gateway, moves) = (sim.node("nyc1"), sim.total(|counters| counters.moves));
+        let Self { sim, objects, gateways } = self;
+        let (mut gateways, moves) = (gateways.iter().cycle(), sim.total(|counters| counters.moves));
         let mut clients = Vec::new();
         for _ in 0..span.as_millis() {
             for nth in 0..rate / 1000 {
                 for object in &*objects {
                     let value = sim.now().as_micros() as u64 + u64::from(nth);
                     let call = if nth % 8 == 0 { Call::Put { value } } else { Call::Get };
-                    clients.push(sim.begin(gateway, Ask::new(object, call)));
+                    clients.push(sim.begin(*gateways.next().unwrap(), Ask::new(object, call)));
                 }
             }
             sim.run_for(ms(1));
@@ -91,6 +92,20 @@ fn a_hot_object_comes_to_its_users_site_if_any_node_there_has_room() {
     sale.sim.charge_for_cpu(costs);
     assert_eq!(sale.call(ms(2500), HOT_RATE), 2);
     assert_eq!(sale.spread(), (2, 2));
+}
+
+#[test]
+fn a_crowded_node_gives_hot_objects_to_sites_that_serve_their_users_as_well_and_none_comes_back() {
+    let mut sale = Sale::new(3, 1, 3);
+    sale.gateways = sale.sim.nodes().collect();
+    sale.call(ms(500), 2 * HOT_RATE);
+    let nodes = |sale: &Sale| {
+        BTreeSet::from_iter(sale.objects.iter().map(|it| sale.sim.owner(&it.key).unwrap())).len()
+    };
+    assert_eq!(nodes(&sale), 3);
+    sale.call(secs(1), HOT_RATE);
+    assert_eq!(nodes(&sale), 3);
+    assert_eq!(sale.call(ms(500), HOT_RATE), 0);
 }
 
 #[test]
