@@ -1,0 +1,93 @@
+# The rough on-sale at full size
+
+The target is that under 1% of near writes miss 10 ms avoidably, with nothing shed. **It is missed.** Figures from real nodes are dilated, over 2 s, on a machine whose other cores were full.
+
+## What the misses were
+
+With the redesigned threads, 3.7% missed avoidably on seed 1, where 1,500 requests a second were shed, and 3.9% on seed 2.
+The report's causes do not say which objects, so we dumped every sample. The commit "Dump every sample of a run" has that, and filters that let the simulator run one sale of the full size in 12 s.
+
+| Seed 2, % of near writes | Before | |
+|---|---|---|
+| The four busiest sales | 2.0 | Two objects stayed in Amsterdam, with four fifths of their near callers in Frankfurt |
+| Other sales | 0.7 | Nearly all are callers from the next metro, with 5 to 9 ms of network |
+| Visitors | 0.5 | Their first reads had reserved nothing |
+| Sales that open | 0.5 | 1.6 on seed 1, where a queue took 1.4 s to follow its rush |
+| Carts | 0.06 | |
+
+## The limit
+
+| | % | Why |
+|---|---|---|
+| A sale opens | 0.3 to 0.4 | Its first request is the first sign, so all of one round trip's requests cross the ocean. The floor calls them avoidable |
+| Callers with over 7.5 ms of network | 0.25 | They count as near by way of a site between two metros, which would be late for most others |
+| A metro that slow links split | 0, or 3 to 4 on some seeds | The floor gives each request its own owner. With `ber4` cut from two neighbours, any one owner fails a quarter of its sale |
+
+So this design cannot go much under 0.6%, and 1% leaves little for the software.
+A model priced each of the 240 homes with its two nearest links slow, where half of the requests miss at 8 ms of network:
+
+| Expected avoidable misses, % | Rough | Smooth |
+|---|---|---|
+| At home | 3.9 | 0.39 |
+| At the best site for a calm network | 1.3 | 0.32 |
+| And led by the best member | 0.66 | 0.25 |
+| At the best site for that moment | 0.50 | 0.23 |
+| And with any two sites as followers | 0.19 | 0.14 |
+
+On the smooth seed 1, no member and no site takes the slowest callers of `lon6` and `tyo7` under 6.7 ms. Two members in their own metro would gain 0.8 to 1.5 ms. That needs members that follow demand, and was not built.
+
+## The risk of a path
+
+Near writes that missed on seed 2, by their network time in three hops. The busiest owners weigh most from 5 ms on.
+
+| ms | 3 | 4 | 4.5 | 5 | 5.5 | 6 | 7 | 7.5 | 8 |
+|---|---|---|---|---|---|---|---|---|---|
+| Missed, % | 0.3 | 0.9 | 3 | 13 | 27 | 42 | 52 | 82 | 96 |
+
+Owners and leaders had a curve each, which gave 6 ms a risk of 2 to 4%. They now share one, a square from 4.5 to 8 ms. It lies between this table and the smooth run. A path with a relay took 0.55 ms more, which leaders now count.
+
+## The changes
+
+| Change | By itself |
+|---|---|
+| **A rush moves in one record,** if that is no larger than a round trip's writes, and after 256 requests it waits to hear nobody else. Any copy's rounds end once they no longer halve what is left. The remainder that was allowed used to double with each, which took up to seven round trips | Simulator, the busiest opening of ten seeds: 32,200 near writes went far before, and 12,000 after. The slowest follow took 1,310 ms before and 324 after, and all others under 180 |
+| **The instrument rests for 6 s,** and a node reserves 5,000 ids at once. Making the objects starved the nodes, and a third then spared the network for 5 s. That was the instrument's fault, and touched smooth runs too | Full size, with 10,000 at once: visitors' misses fell from 0.52 to 0.07%, and near owner reads' from 4.4 to 1.7%. The two were not timed apart |
+| **The new risk.** Owner reads cost as much as writes. A move that saves 2 ms is not rationed, since load cannot cause it. No object moves to a site whose links to its members are slow | With the next row. Simulator, the two busiest sales of five seeds: 2,712 misses before and 1,326 after. Two seeds gained, and three were level |
+| **A longer detour is reported only after 100 ms.** A lost packet puts a link on its next detour for a moment, and under the new risk shards then changed leaders five times in 4 s | Simulator, `jnb2`'s sale: 1,375 misses without it, 553 with it, and 1,189 before either |
+| **A handover must spare 3%,** not 5. It holds a hot shard for about 12 ms | Not timed. A story has the case |
+| **Hot objects part within their metro.** A node with a heat of 0.35 gives one to a site that costs its callers at most 1 ms more, lateness included. The objects of a rush choose among such sites by their ids | PENDING |
+
+The last came of a failure. With the first three, seed 2 still missed 3.6%. Both objects now left Amsterdam at once, but for the same node, whose link thread was then 93% busy. All three objects of a rush came to one node too, which took 0.4 s to catch up.
+That run's client threads were 17% dearer for the same work, so it does not compare well.
+
+**Lost:** racing followers that are up to twice as slow, for a lone site whose links lose packets. Its requests' p99 beyond the path was 65 ms without and 68 with. The commit "Try racing every follower" has it.
+
+## Two more nodes in a site
+
+Real processes of one core each, with three TypeScript objects that take 0.1 ms a call. The other four sites shared one core. These runs came before the changes above.
+
+| Writes a second | Free | Free | Pinned | Pinned |
+|---|---|---|---|---|
+| One node | 3,500 | 4,400 | 3,200 | 4,500 |
+| Three, at the end of 24 s | 4,400 | 6,000 | 6,400 | 5,200 |
+| Three, from 2 to 10 s | 3,400 | 6,000 | 6,000 | 6,800 |
+
+So it is 1.0 to 1.9 times within 10 s, and **the target of 2.5 is missed**. In three runs each object had a full core within 4 s. The ratio is low because the one node had already passed objects or shards to the neighbours' core.
+In the first run those objects never came back, since only their lane's node counted, which was the full one. Any node of a site now counts for a hot object. That has a story, and was not run again.
+New nodes also answered `old_build` for a second or two after they were healthy, while they compiled the release.
+
+## Far requests
+
+Their p99 beyond the path is 20 ms on the smooth run, and 144 to 187 on the rough one, where 5.5% are over the target of 30.
+
+| % of far requests | |
+|---|---|
+| 2.2 | A lone site's hot sale. A lost packet holds one of its long links for a round trip, and they carry about 1,000 a second |
+| 2.0 | A visitor's request that is answered nearby, most likely after crossing to where a stray had taken the id |
+| 0.9 | A site's first request for a cold object |
+
+## What stands in the way
+
+- **European nodes' link threads.** With 30 peers within 10 ms they were 85 to 95% busy, and a write took 3.0 to 3.6 ms beyond its path there, against 2.5 elsewhere. That turns 5.5 ms of network into a miss. Placement sees only the driver's and shard threads' load.
+- **An object that is large before it turns hot** still stays with its hot neighbours, by the ration.
+- **Lost packets** cost about 0.2%, by the misses on short paths. Only second copies could hide them, and the threads that would carry those are the full ones.
