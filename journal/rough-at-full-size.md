@@ -54,13 +54,13 @@ Owners and leaders had a curve each, which gave 6 ms a risk of 2 to 4%. They now
 | **The instrument rests for 6 s,** and a node reserves 5,000 ids at once. Making the objects starved the nodes, and a third then spared the network for 5 s. That was the instrument's fault, and touched smooth runs too | Full size, with 10,000 at once: visitors' misses fell from 0.52 to 0.07%, and near owner reads' from 4.4 to 1.7%. The two were not timed apart |
 | **The new risk.** Owner reads cost as much as writes. A move that saves 2 ms is not rationed, since load cannot cause it. No object moves to a site whose links to its members are slow | With the next row. Simulator, the two busiest sales of five seeds: 2,712 misses before and 1,326 after. Two seeds gained, and three were level |
 | **A longer detour is reported only after 100 ms.** A lost packet puts a link on its next detour for a moment, and under the new risk shards then changed leaders five times in 4 s | Simulator, `jnb2`'s sale: 1,375 misses without it, 553 with it, and 1,189 before either |
-| **A handover must spare 3%,** not 5. It holds a hot shard for about 12 ms | Not timed. A story has the case |
 | **Hot objects part within their metro.** A node with a heat of 0.35 gives one to a site that costs its callers at most 1 ms more, lateness included. The objects of a rush choose among such sites by their ids | PENDING |
 
 The last came of a failure. With the first three, seed 2 still missed 3.6%. Both objects now left Amsterdam at once, but for the same node, whose link thread was then 93% busy. All three objects of a rush came to one node too, which took 0.4 s to catch up.
 That run's client threads were 17% dearer for the same work, so it does not compare well.
 
 **Lost:** racing followers that are up to twice as slow, for a lone site whose links lose packets. Its requests' p99 beyond the path was 65 ms without and 68 with. The commit "Try racing every follower" has it.
+So did a handover for 3% of a shard's requests in place of 5. It holds a hot shard for only about 12 ms, but it changed leaders for one slow link that is easily gone round, which a story forbids.
 
 ## Two more nodes in a site
 

@@ -21,8 +21,8 @@ const RELAYING: Duration = Duration::from_micros(600);
 const OUT_OF_REACH: Duration = Duration::from_micros(9500);
 
 /// A handover must spare this share of the requests. It and the handover back each hold requests
-/// up for about 15 ms, and a fault may last no more than a second.
-const MARGIN: f32 = 0.03;
+/// up for 25 ms, and a fault may last no more than a second.
+const MARGIN: f32 = 0.05;
 
 /// Fewer requests do not say where the users are.
 const SAMPLE: f32 = 12.0;

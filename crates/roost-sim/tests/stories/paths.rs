@@ -207,8 +207,7 @@ fn johannesburg() -> Topology {
 
 #[test]
 fn so_is_one_whose_every_call_would_take_two_relays_within_the_metro() {
-    let names = ["jnb1", "jnb2", "jnb3", "jnb4", "jnb5"];
-    let mut sale = Sale::in_world(7, johannesburg(), "jnb2", &names);
+    let mut sale = Sale::in_world(7, johannesburg(), "jnb2", &["jnb1", "jnb4"]);
     sale.slow("jnb2", "jnb1");
     sale.slow("jnb2", "jnb4");
     sale.write(secs(1));
