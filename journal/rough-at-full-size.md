@@ -59,6 +59,15 @@ Owners and leaders had a curve each, which gave 6 ms a risk of 2 to 4%. They now
 The last came of a failure. With the first three, seed 2 still missed 3.6%. Both objects now left Amsterdam at once, but for the same node, whose link thread was then 93% busy. All three objects of a rush came to one node too, which took 0.4 s to catch up.
 That run's client threads were 17% dearer for the same work, so it does not compare well.
 
+In turn on a quiet EPYC, where work is about 20% dearer, one pair for each seed. Both builds have the longer rest. The second has the first three rows, but neither the later reports nor the last row.
+
+| Avoidable misses, % | Seed 1 | Seed 3 | Seed 4 |
+|---|---|---|---|
+| Before | 6.0 | 8.6 | 13.1 |
+| After | 2.9 | 9.6 | 10.1 |
+
+Seeds 3 and 4 have hot sales in Europe, whose owners had a p50 of 9 to 11 ms.
+
 **Lost:** racing followers that are up to twice as slow, for a lone site whose links lose packets. Its requests' p99 beyond the path was 65 ms without and 68 with. The commit "Try racing every follower" has it.
 So did a handover for 3% of a shard's requests in place of 5. It holds a hot shard for only about 12 ms, but it changed leaders for one slow link that is easily gone round, which a story forbids.
 
