@@ -11,8 +11,9 @@ use bytes::Bytes;
 
 use crate::runtime::{Direction, KeyRange};
 
-/// Each read of the turn searches all of them.
-const MAX_FEW_BYTES: usize = 512;
+/// Each read of the turn searches all of them. A run holds a buffer for each of its calls, and a thread of
+/// jemalloc keeps 128 spare ones of this size, but only 20 of 512 bytes.
+const MAX_FEW_BYTES: usize = 448;
 const LENGTH_BYTES: usize = size_of::<u16>();
 /// In place of a value's length.
 const REMOVED: u16 = u16::MAX;

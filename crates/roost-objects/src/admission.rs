@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use roost_api::runtime::Priority;
-use roost_types::ids::NodeId;
+use roost_types::ids::{NodeId, ObjectKey};
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 use roost_types::time::Instant;
 
@@ -17,19 +17,29 @@ use super::object::Object;
 /// After this many shards the gateway is told, so that it can learn and decide.
 const MAX_FORWARDS: u8 = 4;
 
+/// With when the node had it.
+pub type ArrivedCall = (Box<Delivery>, Instant);
+
 impl Owner<'_> {
-    /// Admits a request that is new to this shard, unless it is a write that must wait for a cut.
-    pub fn on_delivery(&mut self, delivery: Delivery, arrived: Instant) {
+    /// Admits a request that is new to this shard, unless it is a write that must wait for a cut. It may
+    /// also take those that come next for the same object, which then need not be found again.
+    pub fn on_delivery(
+        &mut self,
+        (delivery, arrived): ArrivedCall,
+        next_for: impl FnMut(&ObjectKey) -> Option<ArrivedCall>,
+    ) {
         if self.txn.log().withheld().is_some() {
             return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
         }
         let barrier = &mut self.state.cuts.barrier;
-        if !barrier.is_up() || !delivery.request.operation.writes() {
-            self.admit_since(delivery, arrived);
+        if !barrier.is_up() {
+            self.admit_since((delivery, arrived), next_for);
+        } else if !delivery.request.operation.writes() {
+            self.admit_since((delivery, arrived), |_| None);
         } else if barrier.is_full() {
             self.shed(delivery.reply_to, Excess::OfAll);
         } else {
-            barrier.keep(Barred::Write(delivery));
+            barrier.keep(Barred::Write(*delivery));
         }
     }
 
@@ -49,10 +59,14 @@ impl Owner<'_> {
     }
 
     pub fn admit(&mut self, delivery: Delivery) {
-        self.admit_since(delivery, self.txn.cx.now.instant);
+        self.admit_since((delivery.into(), self.txn.cx.now.instant), |_| None);
     }
 
-    fn admit_since(&mut self, delivery: Delivery, arrived: Instant) {
+    fn admit_since(
+        &mut self,
+        (delivery, arrived): ArrivedCall,
+        mut next_for: impl FnMut(&ObjectKey) -> Option<ArrivedCall>,
+    ) {
         let now = self.txn.cx.now.instant;
         if self.migrations().holds_requests(&delivery.request.object) {
             if let Err((reply_to, excess)) = self.state.input.hold_early(delivery, now) {
@@ -61,12 +75,14 @@ impl Owner<'_> {
             return;
         }
         let admitted = match self.find(&delivery.request.object) {
-            Lookup::Here(object) => self.with(object, |owner, object| {
-                // Behind a handler that hangs, nothing else would empty the queue.
-                owner.shed_late_requests(object, Some(&delivery));
-                let is_throttled = owner.state.migrations.throttles(&delivery.request);
-                owner.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived)
-            }),
+            Lookup::Here(object) => {
+                return self.with(object, |owner, object| {
+                    owner.enqueue(object, (delivery, arrived));
+                    while let Some(call) = next_for(&object.key) {
+                        owner.enqueue(object, call);
+                    }
+                });
+            }
             _ if delivery.via.is_some_and(|via| !has_received(&self.txn, via)) => {
                 self.state.input.hold_early(delivery, now)
             }
@@ -78,11 +94,21 @@ impl Owner<'_> {
         }
     }
 
+    fn enqueue(&mut self, object: &mut Object, (delivery, arrived): ArrivedCall) {
+        // Behind a handler that hangs, nothing else would empty the queue.
+        self.shed_late_requests(object, Some(&delivery));
+        let is_throttled = self.state.migrations.throttles(&delivery.request);
+        let queued = self.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived);
+        if let Err((reply_to, excess)) = queued {
+            self.shed(reply_to, excess);
+        }
+    }
+
     /// Routes again the requests whose object has come or gone while they waited.
     pub fn readmit(&mut self, requests: impl IntoIterator<Item = WaitingRequest>) {
         for waiting in requests {
             let delivery = self.state.input.leave(waiting);
-            self.admit(delivery);
+            self.admit(*delivery);
         }
     }
 
@@ -106,7 +132,7 @@ impl Owner<'_> {
         }
     }
 
-    fn forward(&mut self, mut delivery: Delivery, location: Location) {
+    fn forward(&mut self, mut delivery: Box<Delivery>, location: Location) {
         // Waiting for the commit keeps the request behind its object, and keeps a move that may
         // yet be lost out of gateways' caches.
         let index = self.txn.last_write_about(&delivery.request.object);
@@ -114,7 +140,7 @@ impl Owner<'_> {
         let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;
-            HeldOutput::Forward(location.shard, Box::new(delivery))
+            HeldOutput::Forward(location.shard, delivery)
         } else {
             HeldOutput::hint(delivery.reply_to, Verdict::Elsewhere(Some(location)))
         };

@@ -39,7 +39,10 @@ impl Owner<'_> {
                 let given = passwords::expected_from(txn, from);
                 let standing = channels.audit.standing(txn);
                 let answer = OwnerPayload::AuditedWithPassword(id, counts, given, standing);
-                output.hold(index, HeldOutput::Message(from, passwords::attach(txn, from, answer)));
+                output.hold(
+                    index,
+                    HeldOutput::Message(from, passwords::attach(txn, from, answer).into()),
+                );
             }
             OwnerPayload::AuditedWithPassword(id, counts, given, standing) => {
                 channels.audit.on_answer(txn, (from, password), (id, counts, given, standing))
@@ -49,7 +52,7 @@ impl Owner<'_> {
             OwnerPayload::Bearing { .. } => {} // No shard wraps a payload twice.
             _ if body.needs_password() && password != passwords::expected_from(txn, from) => {
                 let news = OwnerPayload::Expected(passwords::expected_from(txn, from));
-                output.hold(txn.last_write(&CHANNELS), HeldOutput::Message(from, news));
+                output.hold(txn.last_write(&CHANNELS), HeldOutput::Message(from, news.into()));
             }
             OwnerPayload::Records { first, records } => self.on_records(from, first, records),
             OwnerPayload::Received(seq) => channels.on_received(txn, from, seq),
@@ -89,7 +92,7 @@ impl Owner<'_> {
             }
         }
         let received = passwords::attach(&self.txn, peer, OwnerPayload::Received(inbound.last));
-        let acknowledgement = HeldOutput::Message(peer, received);
+        let acknowledgement = HeldOutput::Message(peer, received.into());
         self.state.output.hold(self.txn.last_write(&CHANNELS), acknowledgement);
         if inbound.last > before {
             let ready = self.state.input.take_early(|via| has_received(&self.txn, via));

@@ -64,11 +64,11 @@ use bytes::Bytes;
 use roost_api::runtime::Failure;
 use roost_raft::{LedShards, ShardEvent};
 use roost_storage::Storage;
-use roost_types::ids::ShardId;
-use roost_types::request::Delivery;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
 use roost_types::{Context, TurnResult};
 
+pub use self::admission::ArrivedCall;
 use self::dedup::record_log_age;
 pub use self::directory::{
     Standing, directory_entry, locate, locate_anywhere, predates_restore, residents_page,
@@ -169,16 +169,18 @@ impl Owners {
     }
 
     /// If the shard has stepped down meanwhile, the node is left to find its next leader.
+    /// It may take the calls that come next, for as long as they are for the same object.
     pub fn on_delivery(
         &mut self,
         cx: &mut Context,
         shards: &mut LedShards,
         shard: ShardId,
-        (delivery, arrived): (Delivery, Instant),
+        call: ArrivedCall,
+        next_for: impl FnMut(&ObjectKey) -> Option<ArrivedCall>,
     ) {
         match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.on_delivery(delivery, arrived),
-            None => self.outputs.forward(shard, delivery),
+            Some(mut owner) => owner.on_delivery(call, next_for),
+            None => self.outputs.forward(shard, *call.0),
         }
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use roost_api::runtime::{
     Call, Caller, Claims, Direction, KeyRange, PausedMigration, Release, Rows, Stride,
 };
@@ -20,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::object::InstanceId;
 use super::requests::Serving;
-use super::rows::{ConvertedRows, FileId, RECEIPTS, RowsExt, RunRows, TenantRows, lives};
+use super::rows::{ConvertedRows, FileId, RECEIPTS, RowsExt, SharedRunRows, TenantRows, lives};
 use super::tasks::{DueTask, Task};
 
 /// It is cloned only to end it while a handler still has it.
@@ -76,12 +75,12 @@ pub struct HandlerNotes {
     pub has_read_time: AtomicBool,
     pub is_unmigrated: AtomicBool,
     /// Only in a run.
-    pub written: Option<Mutex<RunRows>>,
+    pub written: Option<SharedRunRows>,
 }
 
 impl HandlerNotes {
     pub fn for_calls(calls: usize) -> Self {
-        let written = (calls > 1).then(|| Mutex::new(RunRows::for_calls(calls)));
+        let written = (calls > 1).then(|| SharedRunRows::for_calls(calls));
         Self {
             has_read_time: AtomicBool::new(false),
             is_unmigrated: AtomicBool::new(false),
@@ -205,13 +204,13 @@ impl Rows for OwnerTurn {
         if self.paused_migration().is_some() {
             return ConvertedRows(self.tenant_rows()).get(key);
         }
-        let written = self.notes.written.as_ref().and_then(|written| written.lock().get(key));
+        let written = self.notes.written.as_ref().and_then(|written| written.get(key));
         written.unwrap_or_else(|| self.tenant_rows().get(key))
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         match &self.notes.written {
-            Some(written) => written.lock().scan(self.tenant_rows(), range, direction, limit),
+            Some(written) => written.rows.lock().scan(self.tenant_rows(), range, direction, limit),
             None if self.paused_migration().is_some() => {
                 ConvertedRows(self.tenant_rows()).scan(range, direction, limit)
             }

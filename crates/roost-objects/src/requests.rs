@@ -31,7 +31,7 @@ pub const NULL: Bytes = Bytes::from_static(b"null");
 /// A request that has passed the input gate.
 #[derive(Clone)]
 pub struct Serving {
-    pub delivery: Delivery,
+    pub delivery: Box<Delivery>,
     /// If the request's own has the scope of a key in its name.
     unscoped_caller: Option<Box<Caller>>,
     key: Option<KeyRow>,
@@ -225,7 +225,7 @@ impl Owner<'_> {
             Operation::Place(order) => match self.migrations().place(object, order.clone()) {
                 Some(Ok(())) => self.conclude(object, &serving, Ok(NULL), Some(Applied::default())),
                 Some(Err(failure)) => self.conclude(object, &serving, Err(failure), None),
-                None => self.migrations().park(serving.delivery),
+                None => self.migrations().park(*serving.delivery),
             },
             Operation::Read(_) | Operation::SnapshotRead { .. } | Operation::Write(_) => {
                 unreachable!("a call takes a turn")

@@ -49,7 +49,7 @@ impl Owner<'_> {
             ClaimPlaced::Done => Ok(NULL),
             ClaimPlaced::Moving => {
                 self.save(object, Patch::default());
-                return self.migrations().park(serving.delivery);
+                return self.migrations().park(*serving.delivery);
             }
             ClaimPlaced::NotYet => {
                 self.save(object, Patch::default());

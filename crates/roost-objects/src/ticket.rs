@@ -90,7 +90,7 @@ impl OwnerTicket {
         };
         let written = turn.notes.written.as_ref().expect("a run has such rows");
         let goes_on = *nth + 1 < calls
-            && changes.is_none_or(|it| !ends_run(it, turn.time) && written.lock().add(&it.rows));
+            && changes.is_none_or(|it| !ends_run(it, turn.time) && written.add(&it.rows));
         if goes_on {
             *nth += 1;
             *version = if changes.is_some_and(Changes::stores) { version.next() } else { *version };
@@ -176,6 +176,6 @@ impl ReturnedTurn {
             TurnCause::Requests(calls) => calls,
             TurnCause::Task(_) | TurnCause::MigrationStep(_) => Vec::new(),
         };
-        calls.into_iter().map(|serving| serving.delivery)
+        calls.into_iter().map(|serving| *serving.delivery)
     }
 }

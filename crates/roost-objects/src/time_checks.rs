@@ -49,7 +49,7 @@ impl Owner<'_> {
     }
 
     /// Has the request wait until the time is borne out, and behind those that were deferred before.
-    pub fn defer(&mut self, object: &mut Object, delivery: Delivery, since: Instant) {
+    pub fn defer(&mut self, object: &mut Object, delivery: Box<Delivery>, since: Instant) {
         let call = match self.is_borne_out_by(&delivery) || !delivery.request.operation.writes() {
             true => RollCall::default(),
             false => self.txn.call_roll(),

@@ -73,7 +73,10 @@ impl Runner {
         while let Some(mail) = rest.next() {
             OwnerMail::prefetch_next(rest.as_slice());
             match mail {
-                OwnerMail::Delivery(shard, call) => owners.on_delivery(cx, shards, shard, call),
+                OwnerMail::Delivery(shard, (delivery, arrived)) => {
+                    let next_for = |object: &_| OwnerMail::take_call(&mut rest, (shard, object));
+                    owners.on_delivery(cx, shards, shard, (delivery.into(), arrived), next_for);
+                }
                 OwnerMail::Message(shard, message) => owners.on_message(cx, shards, shard, message),
                 OwnerMail::Stamp(_) if Bug::UnheededStamp.is_planted() => {}
                 OwnerMail::Stamp(stamp) => owners.outputs.raise_stamp(stamp),

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use roost_api::runtime::Failure;
-use roost_objects::{Agreement, EffectTicket, OwnerMessage, OwnerOutputs, backup};
+use roost_objects::{Agreement, ArrivedCall, EffectTicket, OwnerMessage, OwnerOutputs, backup};
 use roost_raft::{RaftParcel, RaftReport, RunnerId};
-use roost_types::ids::ShardId;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::prefetch::{prefetch, prefetch_whole};
 use roost_types::request::Delivery;
 use roost_types::time::{ClockNews, Instant};
@@ -41,6 +41,19 @@ pub(crate) enum OwnerMail {
 }
 
 impl OwnerMail {
+    /// Takes the next piece of mail, if that is a call of this object.
+    #[inline]
+    pub(super) fn take_call(
+        mail: &mut std::vec::IntoIter<Self>,
+        object: (ShardId, &ObjectKey),
+    ) -> Option<ArrivedCall> {
+        let Self::Delivery(shard, (delivery, _)) = mail.as_slice().first()? else { return None };
+        ((*shard, &delivery.request.object) == object).then_some(())?;
+        let Some(Self::Delivery(_, (delivery, arrived))) = mail.next() else { unreachable!() };
+        Self::prefetch_next(mail.as_slice());
+        Some((delivery.into(), arrived))
+    }
+
     /// The node's thread wrote the mail, so each piece is asked for a few ahead of its turn.
     #[inline]
     pub(super) fn prefetch_next(mail: &[Self]) {

@@ -35,7 +35,8 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_ALL: Duration = Duration::from_secs(3);
 
 pub struct WaitingRequest {
-    pub delivery: Delivery,
+    /// Boxed, since it is moved about ten times before it is answered.
+    pub delivery: Box<Delivery>,
     pub since: Instant,
     /// When it came back from a check of the time. The wait for that is no sign of overload.
     pub checked_at: Option<Instant>,
@@ -143,8 +144,6 @@ impl FairQueue {
             Some(split) => split.push(waiting),
             None if self.plain.is_empty() => {
                 waiting.delivery.request.prefetch_parts();
-                // Most objects have one request at a time, and the usual first size is four.
-                self.plain.reserve_exact(1);
                 self.plain.push_back(waiting);
             }
             None => join(&mut self.plain, waiting),
@@ -253,7 +252,7 @@ fn join(queue: &mut VecDeque<WaitingRequest>, waiting: WaitingRequest) {
 /// The next requests come from memory while this one is served.
 #[inline]
 fn pop_first(queue: &mut VecDeque<WaitingRequest>) -> Option<WaitingRequest> {
-    queue.get(2).into_iter().for_each(prefetch_whole);
+    queue.get(2).into_iter().for_each(|later| prefetch_whole(&*later.delivery));
     queue.get(1).into_iter().for_each(|next| next.delivery.request.prefetch_parts());
     queue.pop_front()
 }
@@ -264,8 +263,7 @@ impl Split {
         let queue = self.flows.entry(flow).or_insert_with(|| {
             self.round.push_back(flow);
             self.newcomers += 1;
-            // Most callers have one request, and the usual first size is four.
-            FlowQueue { waiting: VecDeque::with_capacity(1), is_new: true, ..FlowQueue::default() }
+            FlowQueue { is_new: true, ..FlowQueue::default() }
         });
         join(&mut queue.waiting, waiting);
         self.len += 1;
@@ -382,7 +380,11 @@ mod tests {
             let request = Request::new(object, Operation::Delete, Caller::User(user.to_owned()));
             let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 });
             self.shed(Some(&delivery));
-            self.queue.push(WaitingRequest { delivery, since: self.now, checked_at: None });
+            self.queue.push(WaitingRequest {
+                delivery: delivery.into(),
+                since: self.now,
+                checked_at: None,
+            });
         }
 
         fn shed(&mut self, arrival: Option<&Delivery>) {

@@ -36,7 +36,7 @@ impl InputGate {
     pub fn enqueue(
         &mut self,
         queue: &mut FairQueue,
-        delivery: Delivery,
+        delivery: Box<Delivery>,
         is_throttled: bool,
         now: Instant,
     ) -> Result<(), Refused> {
@@ -46,7 +46,7 @@ impl InputGate {
     }
 
     /// The queue's next request, when it came, and whether the time has been checked for it.
-    pub fn dequeue(&mut self, queue: &mut FairQueue) -> Option<(Instant, bool, Delivery)> {
+    pub fn dequeue(&mut self, queue: &mut FairQueue) -> Option<(Instant, bool, Box<Delivery>)> {
         let waiting = queue.pop()?;
         Some((waiting.since, waiting.checked_at.is_some(), self.leave(waiting)))
     }
@@ -55,7 +55,7 @@ impl InputGate {
     pub fn put_back(
         &mut self,
         queue: &mut FairQueue,
-        delivery: Delivery,
+        delivery: Box<Delivery>,
         since: Instant,
         checked_at: Option<Instant>,
     ) {
@@ -82,7 +82,7 @@ impl InputGate {
     }
 
     /// Keeps a request whose object is still in the channel to this shard, or is about to leave it.
-    pub fn hold_early(&mut self, delivery: Delivery, now: Instant) -> Result<(), Refused> {
+    pub fn hold_early(&mut self, delivery: Box<Delivery>, now: Instant) -> Result<(), Refused> {
         let excess =
             self.excess(&delivery, self.early.len(), self.early.len()).and(Some(Excess::OfAll));
         let waiting = self.enter(delivery, excess, now)?;
@@ -105,7 +105,7 @@ impl InputGate {
         Some(self.leave(expired).reply_to)
     }
 
-    pub fn leave(&mut self, waiting: WaitingRequest) -> Delivery {
+    pub fn leave(&mut self, waiting: WaitingRequest) -> Box<Delivery> {
         match is_large(&waiting.delivery.request) {
             true => self.large.remove(&waiting.delivery.request),
             false => self.bytes -= weight(&waiting.delivery),
@@ -114,7 +114,7 @@ impl InputGate {
     }
 
     pub fn into_early(self) -> impl Iterator<Item = Delivery> {
-        self.early.into_iter().map(|waiting| waiting.delivery)
+        self.early.into_iter().map(|waiting| *waiting.delivery)
     }
 
     /// `queues` are those of all the shard's objects.
@@ -141,7 +141,7 @@ impl InputGate {
 
     fn enter(
         &mut self,
-        delivery: Delivery,
+        delivery: Box<Delivery>,
         excess: Option<Excess>,
         since: Instant,
     ) -> Result<WaitingRequest, Refused> {
@@ -178,15 +178,16 @@ mod tests {
     const START: Instant = Instant(0);
 
     /// A call that weighs 4 KiB, so 4,096 fill the gate.
-    fn request(user: &str) -> Delivery {
+    fn request(user: &str) -> Box<Delivery> {
         let call = Call { method: String::new(), args: vec![0; (4 << 10) - 512].into() };
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let request = Request::new(object, Operation::Write(call), Caller::User(user.to_owned()));
-        Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 })
+        Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 }).into()
     }
 
-    fn behind_record(seq: u64) -> Delivery {
-        Delivery { via: Some(Via { from: ShardId(1), seq: ChannelSeq(seq) }), ..request("ann") }
+    fn behind_record(seq: u64) -> Box<Delivery> {
+        Delivery { via: Some(Via { from: ShardId(1), seq: ChannelSeq(seq) }), ..*request("ann") }
+            .into()
     }
 
     /// Adds requests until one is refused. Returns how many got in, and who is blamed.

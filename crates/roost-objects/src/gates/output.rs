@@ -21,13 +21,13 @@ use crate::txn::{EffectRun, OwnerOutputs};
 
 const RECENT_FORECASTS: usize = 16;
 
+/// What is large is boxed, since each reply passes through several queues of these.
 pub enum HeldOutput {
-    /// Boxed, since it passes through several queues.
     Reply(Box<HeldReply>),
     Forward(ShardId, Box<Delivery>),
-    Message(ShardId, OwnerPayload),
+    Message(ShardId, Box<OwnerPayload>),
     Located(NodeId, ObjectKey, Location),
-    Effect(EffectRun),
+    Effect(Box<EffectRun>),
 }
 
 pub struct HeldReply {
@@ -103,12 +103,12 @@ impl HeldOutput {
             }
             Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
-                out.tell_leader(to, OwnerMessage { from, epoch, body });
+                out.tell_leader(to, OwnerMessage { from, epoch, body: *body });
             }
             Self::Located(gateway, object, location) => {
                 out.tell_location(gateway, object, location);
             }
-            Self::Effect(run) => out.effects.push(run),
+            Self::Effect(run) => out.effects.push(*run),
         }
         false
     }
@@ -483,7 +483,7 @@ mod tests {
     }
 
     fn message() -> HeldOutput {
-        HeldOutput::Message(ShardId(1), OwnerPayload::Received(Default::default()))
+        HeldOutput::Message(ShardId(1), OwnerPayload::Received(Default::default()).into())
     }
 
     fn redirect() -> HeldOutput {

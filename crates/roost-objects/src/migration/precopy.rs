@@ -361,7 +361,8 @@ impl Migrations<'_, '_> {
             }
             let object = key.clone();
             let body = OwnerPayload::Chunk { object, transfer: *id, number, pass, chunk };
-            let chunk = HeldOutput::Message(target, passwords::attach(self.txn, target, body));
+            let chunk =
+                HeldOutput::Message(target, passwords::attach(self.txn, target, body).into());
             self.output.hold(self.txn.last_write(&space), chunk);
         };
         transfer.charged_bytes = changes(self.txn.state, key).bytes();

@@ -69,7 +69,7 @@ impl Migrations<'_, '_> {
             None => ChunkAck::Refused,
         };
         let body = OwnerPayload::Progress { object: key, transfer, progress };
-        let progress = HeldOutput::Message(from, passwords::attach(self.txn, from, body));
+        let progress = HeldOutput::Message(from, passwords::attach(self.txn, from, body).into());
         self.output.hold(self.txn.last_write(&space), progress);
     }
 

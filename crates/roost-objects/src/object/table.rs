@@ -91,7 +91,7 @@ impl Objects {
     }
 
     pub fn into_waiting(self) -> impl Iterator<Item = Delivery> {
-        self.live.into_iter().flat_map(|(_, it)| it.waiting.into_iter()).map(|it| it.delivery)
+        self.live.into_iter().flat_map(|(_, it)| it.waiting.into_iter()).map(|it| *it.delivery)
     }
 
     pub fn instantiate(
@@ -151,7 +151,6 @@ impl Objects {
             self.queues.push(queue, object.instance);
         }
         if !has_work && !object.running && !object.rate.is_hot() {
-            // Even an empty queue is larger than all the rest of the instance.
             object.waiting.shrink_to_fit();
         }
         if has_work || object.running || object.waiting.has_deferred() || object.life == Life::Here

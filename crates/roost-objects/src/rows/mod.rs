@@ -40,7 +40,7 @@ pub use self::layout::{
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::promise::{AnswerPromise, PromiseId};
-pub use self::run_rows::RunRows;
+pub use self::run_rows::SharedRunRows;
 pub use self::shipping::{LogPoint, Shipping, StoreSites};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

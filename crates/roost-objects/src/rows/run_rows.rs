@@ -1,9 +1,11 @@
 //! The rows that a run's calls have written so far, laid over those from before it.
 
 use std::ops::{Range, RangeBounds};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use parking_lot::Mutex;
 use roost_api::runtime::{Direction, KeyRange, RowChanges, Rows};
 use roost_types::bugs::Bug;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +16,41 @@ const MAX_BYTES: usize = 64 << 10;
 
 /// A guess, to spare most runs any growing.
 const USUAL_BYTES_PER_CALL: usize = 96;
+
+pub struct SharedRunRows {
+    /// The [`mark_of`] each key, so that reads of fields which the run has not written mostly take no lock.
+    /// Whatever passes the run to another thread orders these too.
+    marks: AtomicU64,
+    pub rows: Mutex<RunRows>,
+}
+
+impl SharedRunRows {
+    pub fn for_calls(calls: usize) -> Self {
+        Self { marks: AtomicU64::new(0), rows: Mutex::new(RunRows::for_calls(calls)) }
+    }
+
+    /// Returns false if they do not fit. It may then have some of them, and no call may read it.
+    #[must_use]
+    pub fn add(&self, changes: &RowChanges) -> bool {
+        let mut rows = self.rows.lock();
+        let marks =
+            changes.iter().fold(self.marks.load(Relaxed), |all, (key, _)| all | mark_of(key));
+        self.marks.store(marks, Relaxed);
+        rows.add(changes)
+    }
+
+    /// `None` if the answer lies beneath.
+    #[inline]
+    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        (self.marks.load(Relaxed) & mark_of(key) != 0).then(|| self.rows.lock().get(key))?
+    }
+}
+
+/// A key begins with its field's name.
+#[inline]
+fn mark_of(key: &[u8]) -> u64 {
+    1 << ((key.len() + usize::from(key.first().copied().unwrap_or(0))) % 64)
+}
 
 pub struct RunRows {
     rows: HashTable<RunRow>,
@@ -29,14 +66,12 @@ struct RunRow {
 }
 
 impl RunRows {
-    pub fn for_calls(calls: usize) -> Self {
+    fn for_calls(calls: usize) -> Self {
         let bytes = Vec::with_capacity(calls * USUAL_BYTES_PER_CALL);
         Self { rows: HashTable::with_capacity(calls + calls / 2), bytes }
     }
 
-    /// Returns false if they do not fit. It may then have some of them, and no call may read it.
-    #[must_use]
-    pub fn add(&mut self, changes: &RowChanges) -> bool {
+    fn add(&mut self, changes: &RowChanges) -> bool {
         let Self { rows, bytes } = self;
         changes.iter().all(|(key, value)| {
             let size = key.len() + value.map_or(0, |it| it.len());
@@ -52,9 +87,8 @@ impl RunRows {
         })
     }
 
-    /// `None` if the answer lies beneath.
     #[inline]
-    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+    fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
         Some(self.find(key)?.value.clone().map(|value| self.copy(value)))
     }
 

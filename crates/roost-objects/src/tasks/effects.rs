@@ -176,7 +176,7 @@ impl Tasks<'_, '_> {
             next_run_at: self.txn.cx.now.instant + wait,
             trace: trace.map(Box::new),
         };
-        self.output.hold(index, HeldOutput::Effect(run));
+        self.output.hold(index, HeldOutput::Effect(run.into()));
     }
 
     pub(super) fn on_effect_result(

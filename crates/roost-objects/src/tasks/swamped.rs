@@ -81,7 +81,7 @@ impl Tasks<'_, '_> {
 
     fn tell_swamped(&mut self, object: &Object, shard: ShardId, pause: Duration) {
         let news = OwnerPayload::Swamped { object: object.key.clone(), pause };
-        self.output.hold(LogIndex(0), HeldOutput::Message(shard, news));
+        self.output.hold(LogIndex(0), HeldOutput::Message(shard, news.into()));
     }
 }
 
