@@ -4,12 +4,12 @@ use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::wire::envelope::Content;
 use roost_core::wire::packet::DatagramBody;
-use roost_core::wire::snapshot::{SnapshotMessage, StreamMessage};
+use roost_core::wire::snapshot::{News, SnapshotMessage, StreamMessage};
 use roost_core::wire::{Message, PeerMessage};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use crate::regions::{copies, holder, metro};
-use crate::snapshots::keep_reading;
+use crate::snapshots::{keep_reading, read};
 
 /// All that copies and their sources say to each other meanwhile.
 fn said_during(sim: &mut Sim, story: impl FnOnce(&mut Sim)) -> Vec<SnapshotMessage> {
@@ -68,6 +68,24 @@ fn a_copy_that_would_cost_too_much_is_not_begun_until_it_is_read_enough() {
     let recent = Ask::new(&chat(), Call::Recent { limit: 1 });
     keep_reading(&mut sim, &london, &recent, ms(5), secs(3));
     assert_eq!(copies(&sim, &london), 5);
+    sim.finish();
+}
+
+#[test]
+fn a_copy_that_is_sent_several_large_deltas_at_once_answers_as_its_object_does() {
+    let (mut sim, london) = two_metros();
+    let holder = holder(&sim, london[0], &chat());
+    let said = said_during(&mut sim, |sim| chat_for(sim, &[holder], 100, 24));
+    let streamed = said.into_iter().flat_map(|message| match message {
+        SnapshotMessage::Bundle(it) => it.messages,
+        _ => Vec::new(),
+    });
+    let mut entries = streamed.filter_map(|it| it.unpack()).flat_map(|it| it.entries);
+    assert!(entries.any(|it| matches!(it.news, News::Rows(update) if update.deltas.len() > 1)));
+    sim.run_for(secs(2));
+    let all = Call::Recent { limit: 2400 };
+    let at_owner = sim.ask(holder, Ask::new(&chat(), all.clone()));
+    assert_eq!(read(&mut sim, holder, &chat(), all), (at_owner, true));
     sim.finish();
 }
 
