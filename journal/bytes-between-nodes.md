@@ -7,7 +7,7 @@ All figures are dilated: 240 sites, 2 million requests/s, seed 1, and one run of
 
 ## Counting
 
-The commit "Tap links, to count their bytes by kind" keeps all that is written to links, and [a small program](patches/tally-links.rs) decodes it. Each column is the first half second that was measured.
+The commit "Tap links, to count their bytes by kind" keeps all that is written to links, and [a small program](patches/tally-links.rs) decodes it. Each column is the first half second that was measured. The sum of the rows is 1.78 packets, where the nodes counted 1.74 over the whole second.
 
 | For each request | Bytes before | After | Packets before | After |
 |---|---|---|---|---|
@@ -65,6 +65,7 @@ Compressing whole links was not built. It would sit on the path of near writes, 
 
 Each far write has its version pushed to its region at once, so no two regions are at one version. At 4 million requests/s the owners' copies threads were 73 to 83% busy, with 28% of that in merging the same deltas for each region. Compressing would have added a third of a core.
 So a delta of 1 KiB or more is compressed by itself, once, and such deltas are sent as they are if the last merge saved under a third.
+That came after the run below, and **was not timed by itself or at full size.** With four metros, and the hour's other changes, a request took 649 bytes where it had taken 773.
 
 ## What each gains
 

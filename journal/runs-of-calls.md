@@ -89,6 +89,37 @@ Shares of a join on a busy Xeon, with runs:
 The handler alone takes about 2 µs, so one thread cannot reach 2.3. `memmove` is 11% of all, much of it requests and replies of about 300 bytes that move by value.
 The driver comes next: it took 4.7 to 5.5 µs a join when all entered at the owner, and was 82 to 88% busy. With five gateways the queue falls behind by 130,000, sooner than with one. We did not find why.
 
+## A second pass
+
+**It gained about a tenth, and the target is still missed by more than half.** `scripts/full-size --hot-object --topology topologies/one-metro.json` now runs this load dilated, with eight cores a node and five gateways.
+There 100,000 joins a second had a p99 of 6.2 ms over six seconds, with a checkpoint on every node, before any change. So nothing stalls: the limit is the one thread's time.
+
+| Change | Share of that thread before | After |
+|---|---|---|
+| A call is boxed as it reaches the shard, and so are the gate's large outputs | `memmove`: 10.2 to 11.0% | 7.8% |
+| Calls that come together for one object are queued under one search for it | Queueing: 5.8% | 2.9%, with the boxes' part |
+| A read of a field that the run has not written takes no lock | `OwnerTurn::get` itself: 1.9 to 2.2% | 1.3% |
+| A turn's buffer of rows has a size of which the allocator keeps more | Setting rows: 2.8% | 2.1% |
+
+The shares are of one profile each, and the changes were not timed apart. Every run was beside compilers, and the earlier build is of a main that is half an hour older.
+
+| In turn | Before | After |
+|---|---|---|
+| The thread's µs a join, undilated and saturated, for each µs of the driver's | 1.64 · 1.65 · 1.75 · 1.69 | 1.51 · 1.30 · 1.48 · 1.49 |
+| 130,000 a second, dilated, p50 / p99 in ms | 7.8 / 56 | 4.7 / 18 |
+| 150,000 | 58 / 2,916 | 79 / 4,919 |
+
+A fifth undilated pair gave 1.55 and 0.87, and is left out as too good: the shard may have changed nodes. The dilated pairs are single runs, and their machine was too busy for more than a hint.
+
+| Not kept, or not built | |
+|---|---|
+| Larger caches in the allocator | No gain in two pairs |
+| Staging a whole run under one lock | About 3%. Each read between its calls would have to flush it first |
+| Handlers on a second thread | They are a third of the time, so the first thread would still take 3.6 µs. And a view would always be held, so each run would copy up to 4,096 staged rows |
+
+No instruction has over 2.2% of the samples. So no further cut of this kind reaches 2.3 µs. That needs a run to be one call from end to end: one message from each gateway, one record of keys and one reply. The owner's driver, at 3.2 to 4.7 µs a join, needs the same.
+Followers take 0.9 µs on their drivers and 2 in the background, and are no limit.
+
 ## Wrong guesses
 
 - I expected the cuts to a lone turn to save a quarter, and runs a third of the rest. Each saved about a fifth.
