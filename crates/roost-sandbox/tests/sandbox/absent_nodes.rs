@@ -4,9 +4,10 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use roost_client::{Client, Method};
 use serde_json::json;
 
-use crate::deployment::Cluster;
+use crate::deployment::{Cluster, until};
 
 fn release(number: u32) -> String {
     format!(
@@ -62,5 +63,30 @@ async fn a_deploy_goes_ahead_while_a_metro_with_half_of_the_nodes_is_down() {
     let said = cluster.deploy(&release(2), &[]).await.unwrap();
     assert!(said.contains("east0"), "{said}");
     assert_eq!(release_in(&cluster, "west0").await, 2);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_node_is_neither_healthy_nor_ready_until_it_has_the_app() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.deploy(&release(1), &[]).await.unwrap();
+    let client = Client::builder([&cluster.nodes[4].url]).without_retries().build().unwrap();
+    let says = async |path| {
+        client.request_bytes(Method::GET, path, &()).await.map_err(|it| it.to_string())
+    };
+    cluster.kill(4);
+    until("it is down", async || says("/healthz").await.is_err()).await;
+    // It can keep no file there.
+    let folder = cluster.path(&cluster.nodes[4].name).join("releases");
+    fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "")).unwrap();
+    cluster.restart(4);
+    for path in ["/healthz", "/readyz"] {
+        let lacks_it = async || says(path).await.unwrap_err().contains("has yet to load an app");
+        until("the app is all that it lacks", lacks_it).await;
+    }
+
+    fs::remove_file(&folder).unwrap();
+    until("it is ready", async || says("/readyz").await.is_ok()).await;
+    assert_eq!(client.object("sign", "s@a").read::<u32>("get", &()).await.unwrap().result, 1);
     cluster.stop().await;
 }
