@@ -13,6 +13,7 @@ mod folder;
 mod label;
 mod log;
 mod log_job;
+mod mark_file;
 mod read_job;
 mod ring;
 mod sectors;
@@ -21,6 +22,7 @@ mod space;
 mod spare_time;
 mod store;
 mod store_job;
+mod syncs;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -34,7 +36,7 @@ use std::task::Context;
 use bytes::Bytes;
 use roost_config::ClusterConfig;
 use roost_core::cluster::ClusterMap;
-use roost_core::ids::ShardId;
+use roost_core::ids::{Lineage, ShardId};
 use roost_core::shard::AbandonedWrites;
 use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
@@ -44,6 +46,7 @@ use self::folder::Folder;
 use self::label::Label;
 pub use self::label::Owner;
 use self::log::Log;
+pub use self::mark_file::MarkFile;
 use self::read_job::ReadJob;
 use self::segments::Segments;
 use self::space::DiskSpace;
@@ -267,6 +270,11 @@ impl Disks {
 
     /// Of the log, since the node started.
     pub fn fsyncs(&self) -> u64 {
-        self.log.syncs()
+        self.log.syncs.count()
+    }
+
+    /// Call it before the first task is submitted.
+    pub fn mark_syncs_in(&self, file: MarkFile, lineage: Lineage) {
+        self.log.syncs.mark_in(file, lineage);
     }
 }

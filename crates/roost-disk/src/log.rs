@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Context;
 use std::time::Instant;
 
@@ -17,6 +16,7 @@ use super::folder::Folder;
 use super::log_job::{LogJob, LogTask, MEASURE_EVERY};
 use super::ring::{MAX_WRITE_BYTES, Ring, Written};
 use super::segments::{Overwrites, Segments, sync_failure};
+use super::syncs::Syncs;
 use super::worker::Worker;
 
 /// A small disk can fill up within [`MEASURE_EVERY`], so so many logged bytes have it measured too.
@@ -46,7 +46,7 @@ pub(super) struct Log {
     must_queue: bool,
     measured_at: Instant,
     bytes_since_measured: usize,
-    syncs: Arc<AtomicU64>,
+    pub syncs: Arc<Syncs>,
 }
 
 impl Log {
@@ -55,7 +55,7 @@ impl Log {
         segments: Segments,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
-        let (overwrites, syncs) = (segments.overwrites(), Arc::<AtomicU64>::default());
+        let (overwrites, syncs) = (segments.overwrites(), Arc::<Syncs>::default());
         let job = LogJob::new(folder, segments, syncs.clone(), on_event);
         Ok(Self {
             ring: None,
@@ -118,7 +118,7 @@ impl Log {
             |error| Errno::from_io_error(error).is_some_and(|it| REFUSALS.contains(&it));
         self.thread.send(match outcome {
             Ok(Written::All) => {
-                self.syncs.fetch_add(1, Ordering::Relaxed);
+                self.syncs.on_synced(&append);
                 return Some(DiskEvent::Synced);
             }
             // Nobody has been told of the frame, so it can be written again from its start.
@@ -127,10 +127,6 @@ impl Log {
             Err(error) => LogTask::Fail(sync_failure(error)),
         });
         None
-    }
-
-    pub fn syncs(&self) -> u64 {
-        self.syncs.load(Ordering::Relaxed)
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use roost_core::storage::{Append, DiskEvent, Room};
@@ -10,6 +9,7 @@ use roost_core::storage::{Append, DiskEvent, Room};
 use super::folder::Folder;
 use super::segments::Segments;
 use super::space::DiskSpace;
+use super::syncs::Syncs;
 use super::worker::Job;
 
 /// How often the disk's room is measured while the node logs, or while the disk is short of it.
@@ -30,7 +30,7 @@ pub(super) enum LogTask {
 pub(super) struct LogJob {
     folder: Arc<Folder>,
     segments: Segments,
-    syncs: Arc<AtomicU64>,
+    syncs: Arc<Syncs>,
     on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     /// As last reported.
     room: Room,
@@ -41,7 +41,7 @@ impl LogJob {
     pub fn new(
         folder: Arc<Folder>,
         segments: Segments,
-        syncs: Arc<AtomicU64>,
+        syncs: Arc<Syncs>,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> Self {
         let measure_at = Some(Instant::now());
@@ -71,7 +71,7 @@ impl Job for LogJob {
         match task {
             LogTask::Append(append) => {
                 self.segments.write(&append).unwrap_or_else(cannot_sync);
-                self.syncs.fetch_add(1, Ordering::Relaxed);
+                self.syncs.on_synced(&append);
                 (self.on_event)(DiskEvent::Synced);
             }
             LogTask::Grow(segment) => {

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use roost_config::{ClusterConfig, NodeFolder};
-use roost_core::ids::{ClusterId, Incarnation};
+use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::Input;
+use roost_core::storage::SyncMark;
 use roost_core::{Node, Start};
-use roost_disk::{Claim, Disks};
+use roost_disk::{Claim, Disks, MarkFile};
 use roost_process::descriptors::Descriptors;
 use roost_process::random::random;
 use roost_process::startup::Barred;
@@ -187,11 +188,16 @@ fn open_core(
 ) -> anyhow::Result<(Node, Disks)> {
     let (config, inbox) = (folder.config(), Arc::clone(inbox));
     let on_event = move |event| inbox.push(Event::Input(Input::Disk(event)));
+    let (cluster, mut marks) = (ClusterId::of(&config.id), None);
     let start = |disk| {
+        let (_, mark) = marks.get_or_insert_with(|| take_mark(cluster, folder.me));
+        let has_rebooted =
+            || !clock::SettingFile::is_of_this_boot(&folder.settings.data_dir, &config.id);
+        mark.take_if(|it| has_rebooted() || !it.holds_for(&disk, &config.map));
         Node::start(Start {
-            cluster: ClusterId::of(&config.id),
+            cluster,
             me: folder.me,
-            incarnation: Incarnation(random()),
+            incarnation: SyncMark::next_incarnation(*mark, Incarnation(random())),
             map: Arc::clone(&config.map),
             classes: releases.clone(),
             disk,
@@ -200,8 +206,22 @@ fn open_core(
     };
     let claim = Claim::of(&config, folder.me);
     let (disks, mut core) = roost_disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
+    if let Some((Some(file), held)) = marks {
+        held.inspect(|&mark| file.put(mark));
+        disks.mark_syncs_in(file, core.context().incarnation.lineage());
+    }
     core.limit_effects(Descriptors::of_process().effects);
     Ok((core, disks))
+}
+
+fn take_mark(cluster: ClusterId, me: NodeId) -> (Option<MarkFile>, Option<SyncMark>) {
+    match clock::boot_id().and_then(|boot| MarkFile::take(cluster, me, &boot)) {
+        Ok((file, mark)) => (Some(file), mark),
+        Err(error) => {
+            tracing::info!(%error, "cannot mark its syncs, so a restart may wait for an audit");
+            (None, None)
+        }
+    }
 }
 
 async fn wake_on_new_configs(node: Hub) {

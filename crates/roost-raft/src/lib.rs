@@ -79,6 +79,7 @@ use self::lending::{Borrower, LeaderSummary, Loan};
 pub use self::lending::{LedShards, RaftParcel, RaftReport, RunnerId};
 pub use self::log::founding_preamble;
 use self::log::{Logged, PersistentState, StateChange, preamble, restore};
+pub use self::member::Service;
 use self::replica::Replica;
 use self::replication::DueTimers;
 pub use self::replication::{ReplyOffer, RollCall};

@@ -93,7 +93,7 @@ pub use nemesis::Nemesis;
 pub use network::NetworkFaults;
 pub use past_restores::run_past_restore;
 pub use restores::run_restore;
-pub use rewinds::run_rewind;
+pub use rewinds::{run_rewind, run_rewind_with_no_reboot};
 pub use rival_restores::run_rival_restores;
 pub use roost_check::{Call, Class, Reply, Seat};
 use roost_core::cluster::{ClusterMap, Topology};

@@ -13,7 +13,7 @@ use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage}
 use roost_core::proof::VersionProof;
 use roost_core::runner::Report;
 use roost_core::snapshot::{KeeperJob, KeeperReport, LentRead, LocalReader};
-use roost_core::storage::{Disk, DiskTask, MemoryDisk};
+use roost_core::storage::{Disk, DiskTask, MemoryDisk, SyncMark};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Handler, Turn};
 use roost_core::watch::{WatchInput, Watches};
@@ -238,16 +238,19 @@ impl Sim {
             machine.clock.reset(self.now, booted_at);
         }
         let setting = machine.boot.get_or_insert_default().setting;
-        let incarnation = Incarnation(self.dice.u128(..));
+        let drawn = Incarnation(self.dice.u128(..));
         let classes = machine.deploy.beside(&self.classes);
-        let start = |machine: &Machine| {
+        let start = |machine: &mut Machine| {
+            let disk = Disk { checkpoint_bytes: self.checkpoint_bytes, ..machine.disk.open() };
+            let mark = &mut machine.boot.as_mut().expect("it is on").mark;
+            mark.take_if(|it| !it.holds_for(&disk, &machine.map));
             Node::start(Start {
                 cluster: ClusterId(self.seed.0),
                 me: id,
-                incarnation,
+                incarnation: SyncMark::next_incarnation(*mark, drawn),
                 map: machine.map.clone(),
                 classes: classes.clone(),
-                disk: Disk { checkpoint_bytes: self.checkpoint_bytes, ..machine.disk.open() },
+                disk,
                 now: machine.clock.read(self.now),
             })
         };
@@ -577,6 +580,10 @@ impl Sim {
         let machine = &mut self.machines[id.0 as usize];
         let Some(process) = machine.process.as_mut().filter(|_| !machine.disk_hung) else { return };
         for (_, task) in process.writing.extract_if(.., |(done, _)| *done <= self.now) {
+            if let (DiskTask::Append(append), Some(boot)) = (&task, &mut machine.boot) {
+                boot.mark =
+                    Some(SyncMark::of(process.node.context().incarnation.lineage(), append));
+            }
             let event = machine.disk.finish(task);
             process.inbox.extend(event.map(|event| Input::Disk(event).into()));
         }

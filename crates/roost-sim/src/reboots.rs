@@ -1,6 +1,7 @@
 //! Whether a machine's monotonic clock outlasts its node, and what the node leaves to go with it.
 
 use roost_core::ids::NodeId;
+use roost_core::storage::SyncMark;
 use roost_core::time::ClockSetting;
 
 use crate::dice::Dice;
@@ -13,6 +14,8 @@ pub struct Boot {
     pub setting: Option<ClockSetting>,
     /// The first that was saved, which an old copy of the data folder would hold.
     pub first_setting: Option<ClockSetting>,
+    /// As the node's last sync left it.
+    pub mark: Option<SyncMark>,
     /// A hypervisor has stopped its monotonic clock.
     pub was_paused: bool,
     /// Its node has had the time, and has not lost its data folder since.

@@ -2,6 +2,8 @@
 //!
 //! Writes are lost, so the history is not checked. But no node may stop, and no id have two owners.
 
+use roost_core::ids::NodeId;
+
 use crate::dice::{Dice, ms, secs};
 use crate::shard_threads::SHARD_THREADS;
 use crate::{Cue, Seed, Sim, Tally, Traffic, metros};
@@ -10,6 +12,15 @@ use crate::{Cue, Seed, Sim, Tally, Traffic, metros};
 ///
 /// If a node or an invariant does.
 pub fn run_rewind(seed: Seed) -> Tally {
+    rewind(seed, |_, _| {})
+}
+
+/// The same on machines that stay on, so that each has the mark of its last sync.
+pub fn run_rewind_with_no_reboot(seed: Seed) -> Tally {
+    rewind(seed, Sim::kill)
+}
+
+fn rewind(seed: Seed, before_each: fn(&mut Sim, NodeId)) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
     let sites: &[usize] = dice.pick(&[&[5, 5][..], &[5, 5], &[5, 5, 5]]);
     let mut sim = Sim::wide(seed, &metros(sites), 1, dice.pick(&SHARD_THREADS));
@@ -22,6 +33,7 @@ pub fn run_rewind(seed: Seed) -> Tally {
     let cue = dice.pick(&[Cue::Write, Cue::Move]).comes(&sim);
     traffic.run_until(&mut sim, ms(100), cue);
 
+    disks.iter().for_each(|&(id, _)| before_each(&mut sim, id));
     disks.into_iter().for_each(|(id, disk)| sim.roll_back_disk(id, disk));
     sim.expect_lost_entries();
     sim.heal();

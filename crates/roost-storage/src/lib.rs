@@ -39,6 +39,7 @@ mod segment;
 mod shard_rows;
 mod staging;
 mod store;
+mod sync_mark;
 #[cfg(test)]
 mod tests;
 mod tracker;
@@ -81,6 +82,7 @@ pub use self::segment::LogSegment;
 use self::shard_rows::{AppliedNews, ShardRows};
 pub use self::staging::OpenRows;
 pub use self::store::{CHECKPOINT_KEY, StoreView, first_stride, space_prefix};
+pub use self::sync_mark::SyncMark;
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 pub use self::wal::Records;

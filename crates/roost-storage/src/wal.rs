@@ -280,6 +280,32 @@ impl Iterator for Records {
     }
 }
 
+/// Tells a frame from any other that a copy of the log could have in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FrameId {
+    segment: usize,
+    offset: usize,
+    tag: u64,
+    checksum: u64,
+}
+
+impl FrameId {
+    pub fn of(Append { segment, offset, bytes, .. }: &Append) -> Self {
+        let mut header = &bytes[..];
+        let (tag, checksum) = (header.get_u64_le(), header.get_u64_le());
+        Self { segment: *segment, offset: *offset as usize, tag, checksum }
+    }
+
+    /// Whether the log has it whole. Replay finds out whether any before it is missing.
+    pub fn is_in(&self, segments: &[LogSegment]) -> bool {
+        let (Self { segment, offset, tag, checksum }, none) = (*self, RecordSeq::default());
+        let mut reader = SegmentReader::new(segments.to_vec());
+        let start = [tag, checksum].map(u64::to_le_bytes);
+        matches!(reader.read(segment, offset, HEADER_BYTES), Ok(Some(it)) if it.starts_with(start.as_flattened()))
+            && matches!(Frame::read(&mut reader, (segment, offset), tag, none), Ok(Some(_)))
+    }
+}
+
 #[derive(PartialEq)]
 struct Frame {
     segment: usize,

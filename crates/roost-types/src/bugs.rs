@@ -138,6 +138,8 @@ pub enum Bug {
     ForgottenSteps,
     /// An object serves calls and new messages while its deadline waits.
     OpenWhileClosing,
+    /// A start with no reboot keeps its lineage, whatever its disk holds.
+    UncheckedMark,
 }
 
 #[cfg(debug_assertions)]

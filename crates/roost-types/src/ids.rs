@@ -54,7 +54,20 @@ numbers! {
 )]
 pub struct Incarnation(pub u128);
 
+/// The incarnations of a node that have each begun with all that the one before had synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(pub u64);
+
 impl Incarnation {
+    /// Its upper half. One that is drawn at random begins a lineage of its own.
+    pub fn lineage(self) -> Lineage {
+        Lineage((self.0 >> u64::BITS) as u64)
+    }
+
+    pub fn within(self, Lineage(lineage): Lineage) -> Self {
+        Self(u128::from(lineage) << u64::BITS | u128::from(self.0 as u64))
+    }
+
     /// A name for it that JSON can hold.
     pub fn tag(self) -> u64 {
         xxh3_64(&self.0.to_le_bytes())

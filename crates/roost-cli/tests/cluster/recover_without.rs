@@ -1,5 +1,8 @@
 //! `roost recover`, as the runbook has an operator use it.
 
+use std::fs;
+use std::path::Path;
+
 use serde_json::Value;
 
 use crate::harness::{Cluster, NYC, Writers, copy_folder, get, put, until};
@@ -223,6 +226,44 @@ async fn a_metro_that_restarts_while_another_is_down_serves_once_an_operator_say
     })
     .await;
     assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 1);
+}
+
+/// London is down, and two of New York's machines reboot. So all rests on the disk of a third, which
+/// `harm` is given beside a copy from before the last write.
+async fn restart_new_york_alone(harm: fn(&Path, &Path)) -> Cluster {
+    let mut cluster = Cluster::dev().await;
+    let (data, older) = (cluster.data_dir(NYC[2]), cluster.dir().join("older"));
+    put(&cluster.client("nyc1-0"), ID, 1).await;
+    cluster.kill(&NYC[2..3]).await;
+    copy_folder(&data, &older);
+    cluster.start(&NYC[2..3]);
+    cluster.until_healthy(&NYC).await;
+    put(&cluster.client("nyc1-0"), ID, 2).await;
+    cluster.kill(&cluster.names()).await;
+    cluster.forget_boots(&[NYC[0].into(), NYC[1].into()]);
+    harm(&data, &older);
+    cluster.start(&NYC);
+    cluster
+}
+
+#[tokio::test]
+async fn it_needs_no_operator_if_three_of_its_machines_did_not_reboot() {
+    let cluster = restart_new_york_alone(|_, _| {}).await;
+    cluster.until_healthy(&NYC).await;
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 2);
+}
+
+#[tokio::test]
+async fn it_does_if_one_of_those_has_an_old_disk_or_has_lost_its_store() {
+    let harms: [fn(&Path, &Path); 2] = [
+        |data, older| fs::remove_dir_all(data).and_then(|()| fs::rename(older, data)).unwrap(),
+        |data, _| fs::remove_file(data.join("store/manifest")).unwrap(),
+    ];
+    for harm in harms {
+        let cluster = restart_new_york_alone(harm).await;
+        until_status_says(&cluster, "`roost recover --without-audit`").await;
+        assert_eq!(cluster.status().await["shards_serving"], 0);
+    }
 }
 
 #[tokio::test]

@@ -53,8 +53,7 @@ impl SettingFile {
     /// The caller must hold the lock of the data folder.
     pub fn open(data_dir: &Path, cluster: &str) -> io::Result<Self> {
         let (path, cluster) = (data_dir.join(FILE), cluster.to_owned());
-        let found = fs::read_to_string(&path).ok().zip(scope(&cluster).ok());
-        let saved = found.and_then(|(text, scope)| decode(&text, &scope, Uptime::now()));
+        let saved = load(&path, &cluster);
         let (to_save, settings) = mpsc::channel();
         // A disk that hangs must not hold up the driver.
         side_thread::spawn("roost-clock", move || {
@@ -63,6 +62,11 @@ impl SettingFile {
             }
         })?;
         Ok(Self { saved, to_save })
+    }
+
+    /// Otherwise the start counts as a reboot.
+    pub fn is_of_this_boot(data_dir: &Path, cluster: &str) -> bool {
+        load(&data_dir.join(FILE), cluster).is_some()
     }
 
     pub fn saved(&self) -> Option<ClockSetting> {
@@ -75,6 +79,10 @@ impl SettingFile {
             self.to_save.send(current).expect("the thread lasts as long as its sender");
         }
     }
+}
+
+fn load(path: &Path, cluster: &str) -> Option<ClockSetting> {
+    decode(&fs::read_to_string(path).ok()?, &scope(cluster).ok()?, Uptime::now())
 }
 
 fn save_or_remove(path: &Path, cluster: &str, setting: Option<ClockSetting>) {

@@ -54,7 +54,7 @@ async fn a_node_that_keeps_pausing_serves_but_is_not_ready_and_names_its_neighbo
     };
     let writes = async {
         loop {
-            cluster.client(1).call("counter/c@a/add", r#"{"amount": 1}"#).await;
+            cluster.client(1).call("c@a/add", r#"{"amount": 1}"#).await;
         }
     };
     let is_sent_on = async || {

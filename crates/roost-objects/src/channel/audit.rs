@@ -7,6 +7,8 @@
 //! exchanges nothing with a shard that has yet to answer: new records would reuse the numbers of the
 //! lost ones, and hide the loss.
 //!
+//! It needs no audit if three voters have kept their lineages since it last served, which a row says.
+//!
 //! A finding is a row, and counts once it has committed. A deposed leader also lacks what others
 //! remember, but can commit nothing.
 
@@ -14,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::{Leader, Withheld};
+use roost_raft::{Leader, Service, Withheld};
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::time::Instant;
 use roost_types::wire::objects::{AuditId, AuditStanding, ChannelCounts, Password};
@@ -34,6 +36,9 @@ const UNANSWERED: &[u8] = b"q";
 /// The shard that remembers what this one has forgotten.
 pub const WITNESS_ROW: Bytes = Bytes::from_static(b"x");
 
+/// The members under which the shard last served. From wire version 8 on.
+const SERVICE_ROW: Bytes = Bytes::from_static(b"v");
+
 #[derive(Default)]
 pub struct ChannelAudit {
     id: AuditId,
@@ -51,6 +56,8 @@ pub struct ChannelAudit {
     clearance: Option<Clearance>,
     /// With the entry that says so.
     witness: Option<(ShardId, LogIndex)>,
+    /// The membership that [`SERVICE_ROW`] was last compared with.
+    service_noted: LogIndex,
 }
 
 impl ChannelAudit {
@@ -62,7 +69,7 @@ impl ChannelAudit {
 
     /// Must come before a new leader makes any record.
     pub fn begin_if_due(&mut self, txn: &mut Txn<'_>) {
-        if txn.log().withheld().is_some() && self.witness.is_none() {
+        if txn.log().withheld().is_some() && self.witness.is_none() && may_have_gone_back(txn) {
             self.clearance = Some(Clearance::default());
             self.take_in_new_shards(txn);
         }
@@ -169,6 +176,23 @@ impl ChannelAudit {
         self.clearance
             .take_if(|it| txn.log().has_lost_nothing() || it.awaited(txn).next().is_none());
         self.decide_service(txn);
+        self.note_service(txn);
+    }
+
+    fn note_service(&mut self, txn: &mut Txn<'_>) {
+        let (map, membership) = (&txn.cx.map, txn.log().membership_index());
+        if self.service_noted == membership
+            || txn.log().withheld().is_some()
+            || !map.wire_8_in_force()
+            || map.awaits_enlistment(txn.shard)
+        {
+            return;
+        }
+        self.service_noted = membership;
+        let service = txn.log().service();
+        if last_service(txn).is_none_or(|last| last.differs_from(&service)) {
+            txn.put(&CHANNELS, SERVICE_ROW, &service);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -214,4 +238,12 @@ impl ChannelAudit {
         let body = OwnerPayload::AuditForPassword(self.id);
         txn.outputs.tell_leader(peer, OwnerMessage { from: txn.shard, epoch, body });
     }
+}
+
+fn last_service(txn: &Txn<'_>) -> Option<Service> {
+    txn.read(&CHANNELS, &SERVICE_ROW)
+}
+
+fn may_have_gone_back(txn: &Txn<'_>) -> bool {
+    last_service(txn).is_none_or(|it| !txn.log().has_lost_nothing_since(txn.cx, &it))
 }

@@ -112,7 +112,7 @@ pub static ALARMS: Space = space(b"A");
 pub static ATTEMPTS: Space = space(b"B");
 
 /// `s` or `r` and a shard: the last record sent to it, or received from it. The audit's rows are here
-/// too, from disk format 5 on, and the passwords from format 6 on.
+/// too, from disk format 5 on, the passwords from format 6 on, and the last service from format 7 on.
 pub static CHANNELS: Space = space(b"C");
 
 /// A shard and a number: a record that it has not acknowledged.

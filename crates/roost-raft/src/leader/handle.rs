@@ -11,7 +11,7 @@ use roost_types::wire::raft::{Condition, LogEntry, QUORUM};
 
 use super::{Leadership, Withheld};
 use crate::host::{Host, Peers};
-use crate::member::Member;
+use crate::member::{Member, Service};
 use crate::membership::Confinement;
 use crate::replication::{FollowerProgress, Forecast, ReplyOffer, RollCall, gateway_condition};
 use crate::roster;
@@ -74,6 +74,21 @@ impl<'a> Leader<'a> {
     /// Whether another member knows that the shard needs no audit.
     pub fn has_lost_nothing(&self) -> bool {
         self.leadership.has_lost_nothing
+    }
+
+    /// Under the last membership in its log.
+    pub fn service(&self) -> Service {
+        self.member.service()
+    }
+
+    /// It changes whenever the [service](Self::service) may have.
+    pub fn membership_index(&self) -> LogIndex {
+        self.member.state.log().membership_index()
+    }
+
+    /// For a service that the shard's own rows tell of.
+    pub fn has_lost_nothing_since(&self, cx: &Context, service: &Service) -> bool {
+        self.member.has_lost_nothing_since(cx, service)
     }
 
     pub fn note_awaited_shards(&mut self, shards: Vec<ShardId>) {

@@ -116,11 +116,11 @@ impl Leadership {
         let (first, lease) = (state.log().last_index().next(), Lease::new(cx.now.instant, promise));
         let is_new =
             state.log().last_index() == LogIndex::default() || cx.map.awaits_enlistment(shard);
-        let withheld =
-            (!is_new && member.may_have_gone_back(cx, &membership)).then_some(Withheld::ForAudit);
-        let mut leadership = Self { first, recovery, lease, withheld, ..Self::default() };
+        let mut leadership = Self { first, recovery, lease, ..Self::default() };
         leadership.kept_for_backup = host.storage.log_kept_after(shard);
         leadership.append_members(cx, host, member, membership);
+        leadership.withheld =
+            (!is_new && member.may_have_gone_back(cx)).then_some(Withheld::ForAudit);
         leadership
     }
 

@@ -17,7 +17,7 @@ use roost_types::ids::{LogIndex, NodeId, Term};
 use roost_types::wire::raft::{LogPosition, RaftMessage, Rpc, Trust};
 
 use self::confirmation::Confirmation;
-use self::continuity::LastService;
+pub use self::continuity::Service;
 use self::emptied::EmptiedMark;
 use crate::host::{Host, ReplicaOutput};
 use crate::log::{PersistentState, StateChange};
@@ -33,7 +33,7 @@ pub struct Member {
     has_forked: bool,
     /// The last generation of terms for which it has looked for abandoned writes.
     tail_reviewed_in: u64,
-    last_service: Option<LastService>,
+    last_service: Option<Service>,
 }
 
 impl Member {

@@ -371,6 +371,106 @@ fn a_lone_member_that_restarts_and_wins_a_recovery_beside_a_lost_metro_serves() 
     assert!(recoveries > 0, "the others always won");
 }
 
+impl Past {
+    /// No machine reboots.
+    fn restart_london(&mut self, old_disks: usize) {
+        self.london().into_iter().for_each(|id| self.sim.kill(id));
+        for (id, disk) in &self.disks[..old_disks] {
+            self.sim.roll_back_disk(*id, disk.clone());
+        }
+        self.london().into_iter().for_each(|id| self.sim.start(id));
+    }
+
+    fn lose_new_york(&mut self) {
+        self.sim.others(&self.london()).into_iter().for_each(|id| self.sim.crash(id));
+    }
+
+    fn london_waits_for_its_audit(&mut self) -> bool {
+        self.sim.run_for(secs(5));
+        let statuses =
+            Vec::from_iter(self.london().into_iter().flat_map(|id| self.sim.statuses(id)));
+        let mut leaders = statuses.iter().filter(|it| it.role == ShardRole::Leader).peekable();
+        leaders.peek().is_some() && leaders.all(|it| !it.serving)
+    }
+}
+
+#[test]
+fn a_metro_that_restarts_with_no_reboot_serves_beside_a_lost_one_whenever_it_is_killed_again() {
+    let mut past = Past::with_register_in("lon1", 7);
+    let gateway = past.london()[0];
+    past.lose_new_york();
+    for (value, again) in (2..).zip((0..1300).step_by(100).map(ms)) {
+        past.sim.begin(gateway, Ask::new(&past.register, Call::Put { value: 100 + value }));
+        past.sim.run_for(again / 500);
+        past.restart_london(0);
+        past.sim.run_for(again);
+        past.restart_london(0);
+        put(&mut past.sim, gateway, &past.register, value);
+    }
+    past.sim.finish();
+}
+
+#[test]
+fn so_it_does_with_two_old_disks_or_two_reboots_but_not_with_one_more() {
+    for (old_disks, reboots) in [(2, 0), (1, 1), (0, 2), (3, 0), (2, 1), (0, 3)] {
+        let mut past = Past::with_register_in("lon1", 7);
+        let london = past.london();
+        put(&mut past.sim, london[0], &past.register, 2);
+        past.sim.run_for(secs(1));
+        past.lose_new_york();
+        london[5 - reboots..].iter().for_each(|&id| past.sim.crash(id));
+        past.restart_london(old_disks);
+        assert_eq!(past.london_waits_for_its_audit(), old_disks + reboots > 2);
+        past.sim.heal();
+        assert_eq!(get(&mut past.sim, london[0], &past.register), holds(2));
+        past.sim.finish();
+    }
+}
+
+/// The second restart keeps the lineages that the old disks began.
+fn five_old_disks_on_running_machines() {
+    let mut past = Past::with_register_in("lon1", 7);
+    let source = past.move_register_and_write("nyc1", 2);
+    past.sim.isolate(&past.london());
+    past.sim.expect_lost_entries();
+    for old_disks in [5, 0] {
+        past.restart_london(old_disks);
+        assert!(past.london_waits_for_its_audit());
+    }
+    past.sim.heal();
+    past.sim.run_for(secs(5));
+    assert_eq!(past.gone_back(), [source]);
+}
+
+#[test]
+fn old_disks_are_audited_though_no_machine_reboots_and_all_restart_once_more() {
+    five_old_disks_on_running_machines();
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_lineage_that_is_kept_by_an_old_disk_is_caught() {
+    let bug = roost_core::bugs::Bug::UncheckedMark;
+    crate::bugs::assert_caught(bug, "at once", five_old_disks_on_running_machines);
+}
+
+/// The first disks are the longer, and were whole when their marks were made.
+#[test]
+fn disks_that_are_put_back_after_others_have_served_are_audited() {
+    let mut past = Past::with_register_in("lon1", 7);
+    let london = past.london();
+    (2..50).for_each(|value| _ = put(&mut past.sim, london[0], &past.register, value));
+    london.iter().for_each(|&id| past.sim.kill(id));
+    let longer = london.iter().map(|&id| (id, past.sim.copy_disk(id))).collect();
+    past.sim.expect_lost_entries();
+    past.restart_london(5);
+    put(&mut past.sim, london[0], &past.register, 50);
+    past.lose_new_york();
+    past.disks = longer;
+    past.restart_london(5);
+    assert!(past.london_waits_for_its_audit());
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_a_metro_that_restarts_beside_a_lost_one_needs_no_operator() {

@@ -1,8 +1,8 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
 use roost_sim::{
-    Seed, run_doubling, run_hindered_outage, run_lost_metro, run_rewind, run_rush, run_seed,
-    run_seeds, run_waiver, run_widening,
+    Seed, run_doubling, run_hindered_outage, run_lost_metro, run_rewind, run_rewind_with_no_reboot,
+    run_rush, run_seed, run_seeds, run_waiver, run_widening,
 };
 
 fn cores() -> usize {
@@ -72,6 +72,14 @@ fn a_cluster_doubles_its_wide_shards_under_faults() {
 fn a_metro_that_returns_with_old_disks_stops_no_node_and_gives_no_id_two_owners() {
     let count = std::env::var("ROOST_REWINDS").map_or(12, |count| count.parse().unwrap());
     let summary = run_seeds(0..count, cores(), 20, run_rewind);
+    assert_eq!(summary.failures, []);
+    assert!(summary.tally.get("shards that have gone back") > 0);
+}
+
+#[test]
+fn nor_does_one_whose_machines_did_not_reboot() {
+    let count = std::env::var("ROOST_REWINDS").map_or(6, |count| count.parse().unwrap());
+    let summary = run_seeds(100..100 + count, cores(), 20, run_rewind_with_no_reboot);
     assert_eq!(summary.failures, []);
     assert!(summary.tally.get("shards that have gone back") > 0);
 }
