@@ -212,10 +212,11 @@ async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back()
 }
 
 #[tokio::test]
-async fn a_metro_that_restarts_while_another_is_down_serves_once_an_operator_says_so() {
+async fn a_metro_that_reboots_while_another_is_down_serves_once_an_operator_says_so() {
     let mut cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), ID, 1).await;
     cluster.kill(&cluster.names()).await;
+    cluster.forget_boots(&Vec::from_iter(NYC[..3].iter().map(ToString::to_string)));
     cluster.start(&NYC);
     until_status_says(&cluster, "`roost recover --without-audit`").await;
     assert_eq!(cluster.status().await["shards_serving"], 0);
