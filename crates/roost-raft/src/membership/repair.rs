@@ -208,12 +208,13 @@ impl<'a> Repair<'a> {
     fn towards_near_quorum(&self, host: &mut Host<'_>) -> Option<RepairPlan> {
         let (map, now, shard) = (&*self.cx.map, self.cx.now.instant, self.state.shard);
         let Membership { voters, learner, .. } = &**self.state.log().membership();
-        let near = || map.neighbourhood(map.shard_site(shard));
-        let voter_in = |site| voters.iter().copied().find(|&it| map.node(it).site == site);
+        let home = map.shard_site(shard);
         let is_silent =
             |&node: &NodeId| self.followers.get(node).is_some_and(|it| it.is_silent(now));
-        let farthest_silent = near().filter_map(voter_in).filter(is_silent).last()?;
-        let running = near().filter_map(voter_in).filter(|it| !is_silent(it)).count();
+        let near = || voters.iter().copied().filter(|&it| map.is_nearby(home, map.node(it).site));
+        let distance = |&node: &NodeId| map.rtt(home, map.node(node).site);
+        let farthest_silent = near().filter(is_silent).max_by_key(distance)?;
+        let running = near().filter(|it| !is_silent(it)).count();
         if running >= QUORUM || map.is_wide(shard) {
             return None;
         }
@@ -225,8 +226,11 @@ impl<'a> Repair<'a> {
                 && host.answers(now, node)
                 && !self.cx.clock.has_foreign_time(node)
         };
+        let voter_in = |site| voters.iter().copied().find(|&it| map.node(it).site == site);
+        let is_allowed =
+            |&site: &SiteId| map.is_nearby(home, site) && self.confinement.allows(site);
         let is_vacant = |&site: &SiteId| voter_in(site).is_none_or(|it| is_silent(&it));
-        let vacant = near().filter(is_vacant).filter(|&site| self.confinement.allows(site));
+        let vacant = map.neighbourhood(home).filter(is_allowed).filter(is_vacant);
         let spares_in =
             |site| Vec::from_iter(map.site(site).nodes.iter().copied().filter(&mut is_spare));
         let spares = Vec::from_iter(vacant.map(spares_in).filter(|it| !it.is_empty()));
