@@ -169,6 +169,10 @@ fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
 
 /// Names a command only if it would be allowed, and would end some shard's wait.
 fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
+    // Both commands write to the ledger, which cannot serve until nodes have the time.
+    if survey.answers().all(|(_, report)| report.seeks_time) {
+        return None;
+    }
     let check = FenceCheck::of(&remote.config.map, survey);
     let is_down = |&node: &NodeId| remote.config.map.has_node(node) && !check.hears(node);
     let stopped =

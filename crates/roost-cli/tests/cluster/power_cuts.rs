@@ -117,3 +117,26 @@ async fn nothing_is_imported_into_a_cluster_whose_time_is_wrong() {
     }
     assert_eq!(get(&new.client(NYC[0]), "price").await, json!(null));
 }
+
+#[tokio::test]
+async fn the_status_advises_a_recovery_without_a_member_only_once_the_nodes_have_the_time() {
+    let mut cluster = Cluster::test_bed().await;
+    put(&cluster.client(NYC[0]), "price", 1).await;
+    cluster.kill(&NYC).await;
+    cluster.forget_boots(&cluster.names());
+    cluster.start(&NYC[..4]);
+    until("the status says that shards wait for the member, and nodes for the time", async || {
+        let status = cluster.roost(&["status", "--json"]).await;
+        let said = status.printed();
+        assert!(!said.contains("recover --without"), "{said}");
+        let status: Value = serde_json::from_str(&said).ok()?;
+        let waits =
+            status["findings"].as_array()?.iter().any(|it| it["waits_for"] == json!([NYC[4]]));
+        (waits && said.contains("Nodes wait for the time")).then_some(())
+    })
+    .await;
+    cluster.roost(&["accept-time"]).await.ok();
+    until_advice_has(&cluster, "`roost recover --without nyc5-0`").await;
+    cluster.roost(&["recover", "--without", NYC[4]]).await.ok();
+    assert_eq!(get(&cluster.client(NYC[0]), "price").await, 1);
+}
