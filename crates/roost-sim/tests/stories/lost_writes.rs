@@ -467,6 +467,7 @@ fn disks_that_are_put_back_after_others_have_served_are_audited() {
     put(&mut past.sim, london[0], &past.register, 50);
     past.lose_new_york();
     past.disks = longer;
+    past.sim.expect_lost_entries();
     past.restart_london(5);
     assert!(past.london_waits_for_its_audit());
 }
