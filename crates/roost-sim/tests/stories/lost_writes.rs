@@ -349,7 +349,6 @@ fn no_recovery_waits_for_a_node_that_was_added_and_is_not_running() {
 /// It has never seen its shard serve, and its audit would wait for New York.
 #[test]
 fn a_lone_member_that_restarts_and_wins_a_recovery_beside_a_lost_metro_serves() {
-    let mut recoveries = 0;
     for seed in 0..4 {
         let past = Past::with_register_in("lon1", seed);
         let (london, Past { mut sim, register, .. }) = (past.london(), past);
@@ -362,13 +361,16 @@ fn a_lone_member_that_restarts_and_wins_a_recovery_beside_a_lost_metro_serves() 
         sim.start(london[0]);
         sim.run_for(secs(3));
         sim.mend_links();
+        // Or they might elect one of themselves first.
+        sim.bar_relays();
+        (2..5).for_each(|nth| sim.partition(&london[1..nth], &london[nth..=nth]));
         let recovers =
             |sim: &Sim| sim.statuses(london[0]).iter().any(|it| it.role == ShardRole::Recovering);
-        recoveries += usize::from(sim.run_until(secs(3), recovers));
+        assert!(sim.run_until(secs(3), recovers), "seed {seed}");
+        sim.mend_links();
         sim.run_for(secs(3));
         assert!(sim.statuses(london[0]).iter().all(|it| it.serving), "seed {seed}");
     }
-    assert!(recoveries > 0, "the others always won");
 }
 
 impl Past {
