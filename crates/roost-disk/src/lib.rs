@@ -36,7 +36,7 @@ use std::task::Context;
 use bytes::Bytes;
 use roost_config::ClusterConfig;
 use roost_core::cluster::ClusterMap;
-use roost_core::ids::{Lineage, ShardId};
+use roost_core::ids::{ShardId, Streak};
 use roost_core::shard::AbandonedWrites;
 use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
@@ -274,7 +274,7 @@ impl Disks {
     }
 
     /// Call it before the first task is submitted.
-    pub fn mark_syncs_in(&self, file: MarkFile, lineage: Lineage) {
-        self.log.syncs.mark_in(file, lineage);
+    pub fn mark_syncs_in(&self, file: MarkFile, streak: Streak) {
+        self.log.syncs.mark_in(file, streak);
     }
 }

@@ -109,7 +109,7 @@ fn decode(bytes: &[u8], boot: u64, now: Duration) -> Option<SyncMark> {
 
 #[cfg(test)]
 mod tests {
-    use roost_core::ids::Lineage;
+    use roost_core::ids::Streak;
     use roost_core::storage::{Append, RecordSeq};
 
     use super::*;
@@ -122,7 +122,7 @@ mod tests {
         };
         let (bytes, last) = (vec![0xff; 32].into(), RecordSeq(u64::MAX));
         let mark = SyncMark::of(
-            Lineage(u64::MAX),
+            Streak(u64::MAX),
             &Append { segment: usize::MAX, offset: u64::MAX, bytes, last },
         );
         let (soon, found) = (LASTS / 2, |boot, later| take(boot, later).1);

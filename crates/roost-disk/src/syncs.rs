@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use roost_core::ids::Lineage;
+use roost_core::ids::Streak;
 use roost_core::storage::{Append, SyncMark};
 
 use super::MarkFile;
@@ -11,17 +11,17 @@ use super::MarkFile;
 #[derive(Default)]
 pub(super) struct Syncs {
     count: AtomicU64,
-    marks: OnceLock<(MarkFile, Lineage)>,
+    marks: OnceLock<(MarkFile, Streak)>,
 }
 
 impl Syncs {
-    pub fn mark_in(&self, file: MarkFile, lineage: Lineage) {
-        assert!(self.count() == 0 && self.marks.set((file, lineage)).is_ok(), "a sync has no mark");
+    pub fn mark_in(&self, file: MarkFile, streak: Streak) {
+        assert!(self.count() == 0 && self.marks.set((file, streak)).is_ok(), "a sync has no mark");
     }
 
     pub fn on_synced(&self, append: &Append) {
         self.count.fetch_add(1, Relaxed);
-        self.marks.get().inspect(|(file, lineage)| file.put(SyncMark::of(*lineage, append)));
+        self.marks.get().inspect(|(file, streak)| file.put(SyncMark::of(*streak, append)));
     }
 
     pub fn count(&self) -> u64 {

@@ -208,7 +208,7 @@ fn open_core(
     let (disks, mut core) = roost_disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
     if let Some((Some(file), held)) = marks {
         held.inspect(|&mark| file.put(mark));
-        disks.mark_syncs_in(file, core.context().incarnation.lineage());
+        disks.mark_syncs_in(file, core.context().incarnation.streak());
     }
     core.limit_effects(Descriptors::of_process().effects);
     Ok((core, disks))

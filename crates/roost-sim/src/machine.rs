@@ -581,8 +581,7 @@ impl Sim {
         let Some(process) = machine.process.as_mut().filter(|_| !machine.disk_hung) else { return };
         for (_, task) in process.writing.extract_if(.., |(done, _)| *done <= self.now) {
             if let (DiskTask::Append(append), Some(boot)) = (&task, &mut machine.boot) {
-                boot.mark =
-                    Some(SyncMark::of(process.node.context().incarnation.lineage(), append));
+                boot.mark = Some(SyncMark::of(process.node.context().incarnation.streak(), append));
             }
             let event = machine.disk.finish(task);
             process.inbox.extend(event.map(|event| Input::Disk(event).into()));

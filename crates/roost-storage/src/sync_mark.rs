@@ -2,12 +2,12 @@
 //!
 //! A node leaves a mark of its last sync in the machine's memory, outside its folder, before the core
 //! hears of that sync. So a disk that has the marked frame has all that the node ever acted on, and its
-//! next incarnation keeps the [`Lineage`]. Only the audit goes by that. The argument is in
-//! journal/lineages.md.
+//! next incarnation keeps the [`Streak`]. Only the audit goes by that. The argument is in
+//! journal/streaks.md.
 
 use roost_types::bugs::Bug;
 use roost_types::cluster::ClusterMap;
-use roost_types::ids::{Incarnation, Lineage};
+use roost_types::ids::{Incarnation, Streak};
 use serde::{Deserialize, Serialize};
 
 use super::wal::FrameId;
@@ -15,13 +15,13 @@ use super::{Append, Disk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncMark {
-    lineage: Lineage,
+    streak: Streak,
     frame: FrameId,
 }
 
 impl SyncMark {
-    pub fn of(lineage: Lineage, synced: &Append) -> Self {
-        Self { lineage, frame: FrameId::of(synced) }
+    pub fn of(streak: Streak, synced: &Append) -> Self {
+        Self { streak, frame: FrameId::of(synced) }
     }
 
     /// A mark that does not hold must be erased before the node runs, or it could hold again for a
@@ -33,6 +33,6 @@ impl SyncMark {
 
     /// For a node that starts with the mark that holds, if any does, and has `drawn` this at random.
     pub fn next_incarnation(held: Option<Self>, drawn: Incarnation) -> Incarnation {
-        held.map_or(drawn, |mark| drawn.within(mark.lineage))
+        held.map_or(drawn, |mark| drawn.within(mark.streak))
     }
 }

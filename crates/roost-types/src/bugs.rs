@@ -138,7 +138,7 @@ pub enum Bug {
     ForgottenSteps,
     /// An object serves calls and new messages while its deadline waits.
     OpenWhileClosing,
-    /// A start with no reboot keeps its lineage, whatever its disk holds.
+    /// A start with no reboot keeps its streak, whatever its disk holds.
     UncheckedMark,
 }
 

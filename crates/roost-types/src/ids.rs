@@ -56,16 +56,16 @@ pub struct Incarnation(pub u128);
 
 /// The incarnations of a node that have each begun with all that the one before had synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage(pub u64);
+pub struct Streak(pub u64);
 
 impl Incarnation {
-    /// Its upper half. One that is drawn at random begins a lineage of its own.
-    pub fn lineage(self) -> Lineage {
-        Lineage((self.0 >> u64::BITS) as u64)
+    /// Its upper half. One that is drawn at random begins a streak of its own.
+    pub fn streak(self) -> Streak {
+        Streak((self.0 >> u64::BITS) as u64)
     }
 
-    pub fn within(self, Lineage(lineage): Lineage) -> Self {
-        Self(u128::from(lineage) << u64::BITS | u128::from(self.0 as u64))
+    pub fn within(self, Streak(streak): Streak) -> Self {
+        Self(u128::from(streak) << u64::BITS | u128::from(self.0 as u64))
     }
 
     /// A name for it that JSON can hold.

@@ -7,7 +7,7 @@
 //! exchanges nothing with a shard that has yet to answer: new records would reuse the numbers of the
 //! lost ones, and hide the loss.
 //!
-//! It needs no audit if three voters have kept their lineages since it last served, which a row says.
+//! It needs no audit if three voters have kept their streaks since it last served, which a row says.
 //!
 //! A finding is a row, and counts once it has committed. A deposed leader also lacks what others
 //! remember, but can commit nothing.

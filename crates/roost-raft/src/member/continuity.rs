@@ -1,12 +1,12 @@
 //! Whether a shard can have lost committed entries since it last served.
 //!
-//! That takes three bad disks. A [lineage](roost_types::ids::Lineage) never loses what it has synced, so
+//! That takes three bad disks. A [streak](roost_types::ids::Streak) never loses what it has synced, so
 //! it cannot have happened while three voters have kept theirs, and no waiver has left any out.
 
 use std::sync::Arc;
 
 use roost_types::Context;
-use roost_types::ids::{Lineage, NodeId};
+use roost_types::ids::{NodeId, Streak};
 use roost_types::wire::raft::{Membership, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,8 @@ impl Service {
     /// Whether nothing that was committed between the two can be missing from the log of the `later`.
     pub fn has_lasted_until(&self, later: &Self, is_fenced: impl Fn(NodeId) -> bool) -> bool {
         let has_run_on = |node| {
-            let then = self.lineage_of(node);
-            then.is_some() && then == later.lineage_of(node) && !is_fenced(node)
+            let then = self.streak_of(node);
+            then.is_some() && then == later.streak_of(node) && !is_fenced(node)
         };
         // Whatever that log lacks was committed by its own voters, who may not be the earlier ones.
         self.generation == later.generation
@@ -40,11 +40,11 @@ impl Service {
         let (ours, theirs) = (&self.membership, &other.membership);
         self.generation != other.generation
             || ours.sides().ne(theirs.sides())
-            || ours.sides().flatten().any(|&it| self.lineage_of(it) != other.lineage_of(it))
+            || ours.sides().flatten().any(|&it| self.streak_of(it) != other.streak_of(it))
     }
 
-    fn lineage_of(&self, node: NodeId) -> Option<Lineage> {
-        Some(self.membership.incarnations.get(&node)?.lineage())
+    fn streak_of(&self, node: NodeId) -> Option<Streak> {
+        Some(self.membership.incarnations.get(&node)?.streak())
     }
 }
 
@@ -88,23 +88,23 @@ mod tests {
 
     use super::*;
 
-    /// Node 6 is the learner. The `reborn` have new lineages, and the others have only restarted.
+    /// Node 6 is the learner. The `reborn` have new streaks, and the others have only restarted.
     fn service(replacing: Option<u32>, reborn: &[u32]) -> Service {
         let mut membership =
             Membership::of(&[1, 2, 3, 4, 5].map(NodeId)).with_learner(Some(NodeId(6)));
         for node in 1..=6 {
-            let lineage = Lineage(reborn.contains(&node).into());
+            let streak = Streak(reborn.contains(&node).into());
             membership
                 .incarnations
-                .insert(NodeId(node), Incarnation(fastrand::u128(..)).within(lineage));
+                .insert(NodeId(node), Incarnation(fastrand::u128(..)).within(streak));
         }
         let joint = replacing.map(|node| membership.promoting_learner(NodeId(node)));
         Service { generation: 0, membership: Arc::new(joint.unwrap_or(membership)) }
     }
 
     #[test]
-    fn service_lasts_while_three_voters_keep_their_lineages_and_none_of_those_is_fenced_or_left_out()
-     {
+    fn service_lasts_while_three_voters_keep_their_streaks_and_none_of_those_is_fenced_or_left_out()
+    {
         let before = service(None, &[]);
         assert!(before.has_lasted_until(&service(None, &[4, 5]), |_| false));
         assert!(!before.has_lasted_until(&service(None, &[3, 4, 5]), |_| false));

@@ -429,7 +429,7 @@ fn so_it_does_with_two_old_disks_or_two_reboots_but_not_with_one_more() {
     }
 }
 
-/// The second restart keeps the lineages that the old disks began.
+/// The second restart keeps the streaks that the old disks began.
 fn five_old_disks_on_running_machines() {
     let mut past = Past::with_register_in("lon1", 7);
     let source = past.move_register_and_write("nyc1", 2);
@@ -451,7 +451,7 @@ fn old_disks_are_audited_though_no_machine_reboots_and_all_restart_once_more() {
 
 #[test]
 #[cfg(debug_assertions)]
-fn a_lineage_that_is_kept_by_an_old_disk_is_caught() {
+fn a_streak_that_is_kept_by_an_old_disk_is_caught() {
     let bug = roost_core::bugs::Bug::UncheckedMark;
     crate::bugs::assert_caught(bug, "at once", five_old_disks_on_running_machines);
 }

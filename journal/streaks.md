@@ -8,9 +8,9 @@ Since 0.4.0 a shard of which three members restart [audits every other shard](bu
 
 A leader already skipped the audit if three voters had run since it last saw the shard serve, because a process never loses what it has synced. Now that holds for a chain of processes, and the shard itself remembers.
 
-1. **A lineage** is the upper half of an incarnation. A start draws a new one, unless it proves that its disk has all that the last process synced.
-2. **The proof is a mark** in `/dev/shm`, which no copy of the folder has. It names the last synced frame of the log by its place and checksum, and is written before the core hears of the sync. A start erases it, and keeps the lineage only under the same boot, within 3 minutes, and if its log has that frame.
-3. **A row** names the members under which the shard serves. A new leader begins no audit if three of those voters, who are also three of its own, have the same lineages and are not fenced, and no waiver came between.
+1. **A streak** is the upper half of an incarnation. A start draws a new one, unless it proves that its disk has all that the last process synced.
+2. **The proof is a mark** in `/dev/shm`, which no copy of the folder has. It names the last synced frame of the log by its place and checksum, and is written before the core hears of the sync. A start erases it, and keeps the streak only under the same boot, within 3 minutes, and if its log has that frame.
+3. **A row** names the members under which the shard serves. A new leader begins no audit if three of those voters, who are also three of its own, have the same streaks and are not fenced, and no waiver came between.
 
 The row is in the leader's log, and so is all that was committed before it. Whatever was committed later is with one of the three, and in a recovery nobody votes for a shorter log. A restarted member is as unconfirmed as before.
 
@@ -35,7 +35,7 @@ It also asked that a mark be erased before anything else can happen to the disk.
 
 - **After reboots the wait stays,** and so it does in a container that gets a new `/dev/shm`, after 3 minutes, and before `finish-upgrade`.
 - The mark cannot see a copy of the folder run on another machine. If the node is then started on the first again within the 3 minutes, its old disk passes for whole. A paused process has always had that hole. Harm takes three old disks in all.
-- Each sync costs one more system call, and a shard writes one row whenever a voter gets a new lineage. Neither was timed alone.
+- Each sync costs one more system call, and a shard writes one row whenever a voter gets a new streak. Neither was timed alone.
 
 ## Tests
 
