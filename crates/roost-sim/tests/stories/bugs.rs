@@ -324,6 +324,7 @@ fn a_read_of_an_entry_that_never_commits() {
         sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
         sim.begin(gateway, Ask::new(register, Call::Get));
         sim.run_for(ms(50));
+        others.iter().for_each(|&id| sim.lose_unsynced_writes(id));
         sim.destroy(owner);
         others.iter().for_each(|&id| sim.restart(id));
         sim.start(owner);
