@@ -311,7 +311,7 @@ fn it_waits_for_a_shard_whose_files_are_late() {
     let logs = |it: &ContinuousBackup| at_once(it.store.all_under("shards/0/log")).unwrap();
     let earlier = logs(&backup);
     put(&mut sim, 2);
-    ship_for(&mut sim, &mut backup, secs(2));
+    backup.catch_up(&mut sim);
     let late = logs(&backup).into_iter().filter(|it| !earlier.contains(it));
     let late =
         Vec::from_iter(late.map(|it| (at_once(backup.store.get(&it)).unwrap().unwrap(), it)));
