@@ -461,7 +461,7 @@ fn a_streak_that_is_kept_by_an_old_disk_is_caught() {
 fn disks_that_are_put_back_after_others_have_served_are_audited() {
     let mut past = Past::with_register_in("lon1", 7);
     let london = past.london();
-    (2..50).for_each(|value| _ = put(&mut past.sim, london[0], &past.register, value));
+    (2..50).for_each(|value| put(&mut past.sim, london[0], &past.register, value));
     london.iter().for_each(|&id| past.sim.kill(id));
     let longer = london.iter().map(|&id| (id, past.sim.copy_disk(id))).collect();
     past.sim.expect_lost_entries();
