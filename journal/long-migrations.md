@@ -45,4 +45,4 @@ Such a step holds its shard's thread for about 3.5 ms, so steps were cut to 128 
 ## Tests
 
 `stories/long_migrations.rs` compares the result with that of a host that runs the function whole. It crashes or moves the owner in each part, cuts each with an export, and has a timer, a snapshot read, a delete and a failure.
-The sandbox's `long_migrations.rs` has a watch begin one on real nodes, and reads the status. No random faults are run against a migration.
+The sandbox's `long_migrations.rs` has a watch begin one on real nodes, and reads the status. One story adds crashes, moves and deploys at random times, and passed 30 seeds.

@@ -240,3 +240,44 @@ fn a_delete_ends_it() {
     assert_eq!(progress(&sim), []);
     sim.finish();
 }
+
+/// Set `ROOST_MIGRATIONS` for more seeds.
+#[test]
+fn every_read_sees_the_migrated_rows_through_random_crashes_moves_and_deploys() {
+    let seeds = std::env::var("ROOST_MIGRATIONS").map_or(2, |count| count.parse().unwrap());
+    let expected = expected(0);
+    for seed in 0..seeds {
+        let (mut sim, mut dice) = (old_hall(seed), fastrand::Rng::with_seed(seed));
+        let mut reads = Vec::new();
+        deploy::<Hall>(&mut sim, 2);
+        for number in 3..15 {
+            let (call, gateway) = (Hall::CALL.summary().into(), sim.any_gateway());
+            let operation = match dice.bool() {
+                true => Operation::Read(call),
+                false => Operation::SnapshotRead { call, min_version: <_>::default() },
+            };
+            reads.push(sim.begin_request(gateway, plain_request(&hall(), operation)));
+            sim.run_for(ms(dice.u64(1..80)));
+            match (dice.u32(0..5), sim.owner(&hall())) {
+                (0, Some(owner)) => {
+                    sim.crash(owner);
+                    sim.restart(owner);
+                }
+                (1, _) => {
+                    let to = sim.any_node();
+                    sim.begin_move(gateway, &hall(), sim.site_of(to));
+                }
+                (2, _) => deploy::<Hall>(&mut sim, number),
+                _ => {}
+            }
+        }
+        sim.wait_until_healthy();
+        assert_eq!(summary(&mut sim), expected, "seed {seed}");
+        for answer in reads.into_iter().filter_map(|read| sim.wait_for(read)?.answer.ok()) {
+            let seen: Value = serde_json::from_slice(&answer.result.unwrap()).unwrap();
+            assert_eq!(seen, expected, "seed {seed}");
+        }
+        assert_eq!(progress(&sim), [], "seed {seed}");
+        sim.finish();
+    }
+}
