@@ -146,6 +146,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | **Checking** | |
 | [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes. [Its changes to the outside checker](patches/outside-checker.patch) |
 | [trying-the-six-rules](trying-the-six-rules.md) | What models that wrote none of the rules found on real processes |
+| [trying-the-new-features](trying-the-new-features.md) | What a model found in the feed, long migrations, watches, sign-in, `roost each` and schedules |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
 | [simulated-shard-threads](simulated-shard-threads.md) | Each call of a shard thread is an event, and a planted bug stands for each trap |
