@@ -52,6 +52,14 @@ The engine's time is spread over 177 functions. Dispatch is a quarter of its int
 | Read the engine's objects straight from its memory | It might save a tenth. This build of QuickJS has layouts of its own, and a mistake would store wrong data |
 | Have the turns' watchdog oversee routes and effects | Theirs is no thread, but a task that adds threads to a pool while work waits. All of its logic would stay, and each pool would also have to wake that watchdog |
 
+## In a cluster
+
+One metro at 28,000 requests a second for each site, **dilated**, had a near writes' p99 of 7.0 ms in TypeScript, with every request answered. That was one run, with no Rust beside it.
+
+**At full size the hottest halls and rooms still fall behind.** Their calls were refused as `overloaded` throughout the one run, and no other class's were. It gave no figures, since one node began an orderly stop near its end. We did not find what asked it to.
+
+Five one-core nodes on shared cores, offered more than they could take, served 15,200 to 18,050 requests for each core-second, and 13,400 to 19,700 before. Rust served 23,700 to 27,800. Those are three runs each, and too noisy to show a gain.
+
 ## Routes and payments
 
 A route that makes one read took 112 µs against the read's 36, on shared cores and before these changes. Of that, 37 are in the engine and the host's functions, and 12 in saving and restoring its memory. Twice the read would leave the route 36 in all.
