@@ -73,6 +73,9 @@ Three alternating pairs on a busy machine could not tell what the notes cost: th
 The simulator's story checks three things: the reader's data equals an export's after each step, no row comes twice, and each answered write is in the first change at or after its version. It found no bug in the feed. Three failures were the tests' own.
 In one, the story enlisted a node before its shards had bases, which a real node waits for. The feed broke there, and the backup's own windows showed the same gap.
 
+**What they missed.** The notes first took the space `2`, which looked free in the layout. `roost_storage` declares it, for the row that has members keep unshipped log. So each departure erased that row until the next shipment.
+A model tester killed all five nodes under load, and got a gap of 4 s. No story had a move *and* megabytes of unshipped log before its crash. One does now, and a test holds the spaces' names apart.
+
 ## What is left
 
 - If an object is put back while its rows are being copied, and written in the entry that it arrives in, all its rows are given again under the new version. The state is right. A new cursor that falls within a large put-back also gets some rows twice.

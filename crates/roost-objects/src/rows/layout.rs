@@ -103,7 +103,7 @@ pub const DELAY_ROW: &[u8] = b"c";
 /// The other rows are a copy that is still arriving.
 pub const STAGING_ROW: &[u8] = b"s";
 
-// The shard's own spaces.
+// The shard's own spaces. `roost_storage` has two more: `PINS` and `KEPT_LOG`.
 
 /// Due time and object key: the object has work then.
 pub static ALARMS: Space = space(b"A");
@@ -186,7 +186,7 @@ pub static STAMP: Space = space(b"0");
 pub static SHIPPING: Space = space(b"1");
 
 /// It never has a row. The keys that an entry removes from it are notes for the change feed.
-pub static DEPARTURE_NOTES: Space = space(b"2");
+pub static DEPARTURE_NOTES: Space = space(b"3");
 
 /// A shard and a record's number: an object that could not be taken in. It may be the only copy, so
 /// it is kept, though nothing reads it.
@@ -301,6 +301,15 @@ pub fn all_under(rows: &SpaceView, prefix: &[u8]) -> impl Iterator<Item = (Bytes
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_two_spaces_have_one_name() {
+        let declared = include_str!("layout.rs").lines().filter(|it| it.starts_with("pub static"));
+        let mut names = Vec::from_iter(declared.map(|it| it.split('"').nth(1).unwrap().as_bytes()));
+        names.extend([&roost_storage::PINS, &roost_storage::KEPT_LOG].map(|it| &it.0[..]));
+        names.sort();
+        assert!(names.len() > 20 && names.is_sorted_by(|a, b| a < b), "{names:?}");
+    }
 
     #[test]
     fn a_slots_space_is_named_in_hexadecimal_with_no_padding() {

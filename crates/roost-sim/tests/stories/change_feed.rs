@@ -272,6 +272,27 @@ fn it_gives_no_cursor_while_a_large_object_is_half_put_back() {
 }
 
 #[test]
+fn it_goes_on_through_a_power_cut_that_follows_a_move() {
+    let (mut sim, mut backup, at) = backed_up_cluster();
+    let (mut follower, register) = (Follower::begin(&backup, at), object_key("register", "r"));
+    ship_for(&mut sim, &mut backup, secs(2));
+    // Far more than a checkpoint keeps of the log for any other reason.
+    let large = |number| format!("[{number},{:?}]", "x".repeat(50_000));
+    (0..40).for_each(|number| put(&mut sim, large(number)));
+    let elsewhere = sim.others(&[sim.owner(&register).unwrap()])[0];
+    let order = sim.begin_move(elsewhere, &register, sim.site_of(elsewhere));
+    sim.wait_for(order).unwrap().answer.unwrap().result.unwrap();
+    (40..80).for_each(|number| put(&mut sim, large(number)));
+    sim.run_for(secs(1));
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.heal();
+    sim.wait_until_healthy();
+    ship_for(&mut sim, &mut backup, secs(5));
+    follower.catch_up().unwrap();
+    assert_eq!((backup.gaps, follower.changes.len()), (0, 80));
+}
+
+#[test]
 fn it_gives_all_before_a_gap_and_then_fails() {
     let (mut sim, mut backup, at) = backed_up_cluster();
     let mut follower = Follower::begin(&backup, at);
