@@ -120,7 +120,7 @@ impl Cadence {
         (self.play, self.awaits_sync) = Default::default();
         self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
-            let longest = if self.has_shard_threads { Duration::from_micros(roost_types::trial!("REST", LONGEST_WITH_SHARD_THREADS.as_micros() as u64).max(roost_types::trial!("PERPK", 0) * u64::from(packets)).min(900)) } else { LONGEST };
+            let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
             let rest = (SPACING * packets).min(longest);
             (self.rest_ends, self.play) = (began + rest, rest / PLAY);
         }

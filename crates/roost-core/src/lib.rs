@@ -36,5 +36,4 @@ pub use roost_types::{
 };
 
 pub use knobs::Knobs;
-pub use roost_types::trial;
 pub use node::{Node, Start};

@@ -161,12 +161,6 @@ impl Links {
         self.urgent.extend((!self.urgent.contains(&peer)).then_some(peer));
     }
 
-    pub fn send_spaced(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, gap: Duration) {
-        let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
-        let delay = (link.sent_at() + gap) - cx.now.instant;
-        link.send(cx, out, envelope, delay);
-    }
-
     /// It leaves in the next flush, by the link's path.
     pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
         self.outgoing.push((peer, PeerMessage::Shard(message)));
@@ -280,7 +274,7 @@ impl Links {
             let link = &mut self.links.get_mut(&peer).expect("just touched").link;
             link.search(cx, &mut self.outgoing, &mut self.shared);
         }
-        cx.distances.tick(&cx.map, cx.now.instant);
+        cx.distances.tick(cx.now.instant);
         self.reporter.tick(cx, &mut self.shared.budget);
     }
 

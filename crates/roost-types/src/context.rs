@@ -167,7 +167,6 @@ impl Context {
 
     /// Whether a write from the one site to an owner in the other is *tight*, with little of 10 ms left.
     pub fn is_tight(&self, gateway: SiteId, owner: SiteId) -> bool {
-        let commit = if crate::trial!("MC", 1) > 0 { self.distances.commit_rtt(&self.map, owner) } else { self.map.commit_rtt(owner) };
-        (Duration::from_micros(crate::trial!("FROM", 6000))..TIGHT.end).contains(&(self.measured_rtt(gateway, owner) + commit))
+        TIGHT.contains(&(self.measured_rtt(gateway, owner) + self.map.commit_rtt(owner)))
     }
 }

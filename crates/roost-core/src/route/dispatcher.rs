@@ -426,10 +426,6 @@ impl Dispatcher {
         if is_urgent(cx, &envelope) {
             return self.links.send_urgently(cx, next, envelope);
         }
-        if matches!(envelope.content, Content::Message(Message::Provisional(..))) && roost_types::trial!("SP", 0) > 0
-            && (roost_types::trial!("SP", 0) > 1 || !cx.is_tight(cx.map.node(envelope.target).site, cx.site())) {
-            return self.links.send_spaced(cx, next, envelope, Duration::from_micros(650));
-        }
         let max_delay = envelope.max_delay();
         self.links.send(cx, next, envelope, max_delay);
     }

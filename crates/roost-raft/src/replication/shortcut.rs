@@ -287,7 +287,7 @@ impl Shortcuts {
         {
             host.storage.hurry(cx.now.instant + time);
         }
-        if due.iter().any(|it| !it.reporters.are_asked() && (forecast.is_tight(it.gateway) || roost_types::trial!("ALLHOT", 0) > 0 && racers.len() == 4)) {
+        if due.iter().any(|it| !it.reporters.are_asked() && forecast.is_tight(it.gateway)) {
             host.outbox.push(ReplicaOutput::Hurry);
         }
         due.iter_mut().for_each(|it| {
