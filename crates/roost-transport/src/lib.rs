@@ -274,7 +274,7 @@ impl Links {
             let link = &mut self.links.get_mut(&peer).expect("just touched").link;
             link.search(cx, &mut self.outgoing, &mut self.shared);
         }
-        cx.distances.tick(cx.now.instant);
+        cx.distances.tick(&cx.map, cx.now.instant);
         self.reporter.tick(cx, &mut self.shared.budget);
     }
 

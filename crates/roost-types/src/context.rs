@@ -167,6 +167,7 @@ impl Context {
 
     /// Whether a write from the one site to an owner in the other is *tight*, with little of 10 ms left.
     pub fn is_tight(&self, gateway: SiteId, owner: SiteId) -> bool {
-        TIGHT.contains(&(self.measured_rtt(gateway, owner) + self.map.commit_rtt(owner)))
+        let commit = self.distances.commit_rtt(&self.map, owner);
+        TIGHT.contains(&(self.measured_rtt(gateway, owner) + commit))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterMap;
+use super::{ClusterMap, MEMBERS};
 use crate::ids::{NodeId, SiteId};
 use crate::time::Instant;
 
@@ -39,6 +39,8 @@ struct SlowLink {
     nodes: [NodeId; 2],
     sites: [SiteId; 2],
     rtt: Duration,
+    /// The shortest way round it from each of its sites. Calls ask for it far more often than it changes.
+    ways: [Duration; 2],
     until: Instant,
 }
 
@@ -49,12 +51,24 @@ impl Distances {
         let (nodes, sites, until) = ([from, to], [a.site, b.site], now + REPORT_LASTS);
         let former = self.slow.extract_if(.., |link| link.nodes == nodes).next();
         self.changes += u64::from(former.map(|link| link.rtt) != rtt);
-        self.slow.extend(rtt.map(|rtt| SlowLink { nodes, sites, rtt, until }));
+        self.slow.extend(rtt.map(|rtt| SlowLink { nodes, sites, rtt, ways: [rtt; 2], until }));
+        self.find_ways(map);
     }
 
     /// Drops the reports that have lapsed. It needs no timer.
-    pub fn tick(&mut self, now: Instant) {
-        self.changes += self.slow.extract_if(.., |link| link.until <= now).count() as u64;
+    pub fn tick(&mut self, map: &ClusterMap, now: Instant) {
+        let lapsed = self.slow.extract_if(.., |link| link.until <= now).count() as u64;
+        if lapsed > 0 {
+            self.changes += lapsed;
+            self.find_ways(map);
+        }
+    }
+
+    fn find_ways(&mut self, map: &ClusterMap) {
+        for nth in 0..self.slow.len() {
+            let [a, b] = self.slow[nth].sites;
+            self.slow[nth].ways = [self.way_round(map, a, b), self.way_round(map, b, a)];
+        }
     }
 
     /// Whether all distances are the map's.
@@ -69,16 +83,31 @@ impl Distances {
 
     /// The round trip by the best path that is left. It is never less than the map's.
     pub fn rtt(&self, map: &ClusterMap, a: SiteId, b: SiteId) -> Duration {
-        let mapped = map.rtt(a, b);
-        if self.is_calm() {
-            return mapped;
+        if let Some(link) = self.between(a, b).next() {
+            return link.ways[usize::from(link.sites[0] != a)];
         }
         let is_slow = |end, relay| self.reported(end, relay).is_some();
-        let is_hit = map.relay(a, b).is_some_and(|relay| is_slow(a, relay) || is_slow(b, relay));
-        let reported = self.reported(a, b);
-        if reported.is_none() && !is_hit {
-            return mapped;
+        match map.relay(a, b).is_some_and(|relay| is_slow(a, relay) || is_slow(b, relay)) {
+            true => self.way_round(map, a, b),
+            false => map.rtt(a, b),
         }
+    }
+
+    /// To the second-quickest of the site's usual followers, which each commit of its shards takes.
+    pub fn commit_rtt(&self, map: &ClusterMap, site: SiteId) -> Duration {
+        if self.is_calm() {
+            return map.commit_rtt(site);
+        }
+        let mut rtts = [Duration::MAX; MEMBERS - 1];
+        for (rtt, &follower) in rtts.iter_mut().zip(&map.site(site).nearest) {
+            *rtt = self.rtt(map, site, follower);
+        }
+        rtts.sort_unstable();
+        Some(rtts[1]).filter(|&rtt| rtt < Duration::MAX).unwrap_or_default()
+    }
+
+    fn way_round(&self, map: &ClusterMap, a: SiteId, b: SiteId) -> Duration {
+        let (mapped, reported) = (map.rtt(a, b), self.reported(a, b));
         let relays = map.site(a).nearest.iter().take(RELAYS).filter(|&&relay| relay != b);
         let ways = relays.map(|&relay| self.through(map, [a, b], relay));
         let shortest = ways.chain(reported.is_none().then(|| map.direct_rtt(a, b))).min();
@@ -99,8 +128,11 @@ impl Distances {
     }
 
     fn reported(&self, a: SiteId, b: SiteId) -> Option<Duration> {
-        let links = self.slow.iter().filter(|link| link.sites == [a, b] || link.sites == [b, a]);
-        links.map(|link| link.rtt).max()
+        self.between(a, b).map(|link| link.rtt).max()
+    }
+
+    fn between(&self, a: SiteId, b: SiteId) -> impl Iterator<Item = &SlowLink> {
+        self.slow.iter().filter(move |link| link.sites == [a, b] || link.sites == [b, a])
     }
 }
 
@@ -135,6 +167,18 @@ mod tests {
     }
 
     #[test]
+    fn a_commit_takes_the_second_quickest_follower_that_is_left() {
+        let (map, mut distances) = (&world(), Distances::default());
+        let site = map.site_named("iad3").unwrap();
+        let (nearest, node) = (&map.site(site).nearest, |site| map.site(site).nodes[0]);
+        assert_eq!(distances.commit_rtt(map, site), map.rtt(site, nearest[1]));
+        let rtt = Some(Duration::from_millis(200));
+        distances.on_report(map, NOW, LinkReport { from: node(site), to: node(nearest[1]), rtt });
+        assert_eq!(distances.commit_rtt(map, site), distances.rtt(map, site, nearest[2]));
+        assert!(distances.commit_rtt(map, site) > map.commit_rtt(site));
+    }
+
+    #[test]
     fn a_report_ends_when_the_link_heals_or_its_end_falls_silent() {
         let (map, mut distances) = (&world(), Distances::default());
         for rtt in [Some(DETOUR), Some(DETOUR), None] {
@@ -142,9 +186,9 @@ mod tests {
         }
         assert_eq!((distances.is_calm(), distances.changes()), (true, 2));
         report(map, &mut distances, Some(DETOUR));
-        distances.tick(NOW + 2 * REPORT_EVERY);
+        distances.tick(map, NOW + 2 * REPORT_EVERY);
         assert!(!distances.is_calm());
-        distances.tick(NOW + REPORT_LASTS);
+        distances.tick(map, NOW + REPORT_LASTS);
         assert!(distances.is_calm());
     }
 }
