@@ -54,7 +54,7 @@ Owners and leaders had a curve each, which gave 6 ms a risk of 2 to 4%. They now
 | **The instrument rests for 6 s,** and a node reserves 5,000 ids at once. Making the objects starved the nodes, and a third then spared the network for 5 s. That was the instrument's fault, and touched smooth runs too | Full size, with 10,000 at once: visitors' misses fell from 0.52 to 0.07%, and near owner reads' from 4.4 to 1.7%. The two were not timed apart |
 | **The new risk.** Owner reads cost as much as writes. A move that saves 2 ms is not rationed, since load cannot cause it. No object moves to a site whose links to its members are slow | With the next row. Simulator, the two busiest sales of five seeds: 2,712 misses before and 1,326 after. Two seeds gained, and three were level |
 | **A longer detour is reported only after 100 ms.** A lost packet puts a link on its next detour for a moment, and under the new risk shards then changed leaders five times in 4 s | Simulator, `jnb2`'s sale: 1,375 misses without it, 553 with it, and 1,189 before either |
-| **Hot objects part within their metro.** A node with a heat of 0.35 gives one to a site that costs its callers at most 1 ms more, lateness included. The objects of a rush choose among such sites by their ids | PENDING |
+| **Hot objects part within their metro.** A node with a heat of 0.35 gives one to a site that costs its callers at most 1 ms more, lateness included. The objects of a rush choose among such sites by their ids | **No gain has been measured.** Stories show the moves. It has not been run on the rough on-sale at full size |
 
 The last came of a failure. With the first three, seed 2 still missed 3.6%. Both objects now left Amsterdam at once, but for the same node, whose link thread was then 93% busy. All three objects of a rush came to one node too, which took 0.4 s to catch up.
 That run's client threads were 17% dearer for the same work, so it does not compare well.
@@ -67,6 +67,9 @@ In turn on a quiet EPYC, where work is about 20% dearer, one pair for each seed.
 | After | 2.9 | 9.6 | 10.1 |
 
 Seeds 3 and 4 have hot sales in Europe, whose owners had a p50 of 9 to 11 ms.
+
+One smooth run of all these, on seed 1 over 1 s, had a p99 of 8.86 ms, against 8.88 in an earlier run without them. It still had the margin of 3% below.
+`lon6` kept its whole sale, most likely since no other site was within 1 ms for its callers. All of Tokyo's was answered from `tyo1`, most likely by handovers, and no sooner.
 
 **Lost:** racing followers that are up to twice as slow, for a lone site whose links lose packets. Its requests' p99 beyond the path was 65 ms without and 68 with. The commit "Try racing every follower" has it.
 So did a handover for 3% of a shard's requests in place of 5. It holds a hot shard for only about 12 ms, but it changed leaders for one slow link that is easily gone round, which a story forbids.
@@ -98,5 +101,6 @@ Their p99 beyond the path is 20 ms on the smooth run, and 144 to 187 on the roug
 ## What stands in the way
 
 - **European nodes' link threads.** With 30 peers within 10 ms they were 85 to 95% busy, and a write took 3.0 to 3.6 ms beyond its path there, against 2.5 elsewhere. That turns 5.5 ms of network into a miss. Placement sees only the driver's and shard threads' load.
+- **A rush on a metro of three.** On seed 3 `maa1` had a p50 of 19 ms, which it had not before, most likely since all of a sale came to it at once. That was before objects chose by their ids, and two of three will still often meet.
 - **An object that is large before it turns hot** still stays with its hot neighbours, by the ration.
 - **Lost packets** cost about 0.2%, by the misses on short paths. Only second copies could hide them, and the threads that would carry those are the full ones.
