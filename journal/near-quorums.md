@@ -21,6 +21,15 @@ The roofline is the second of silence, three distant commits and the copy. A lar
 
 In the simulator the sibling votes 1.7 s after the loss, where it took 14.1 s.
 
+On real processes, in a metro of four sites with two nodes each and 4,000 small objects, at 1,000 writes/s. One run each, side by side on one disk. The p99 of the surviving sites' own writes, in ms, for each half second from the loss:
+
+| The three nodes are | |
+|---|---|
+| Killed | 105, 100, 105, 4.9, 4.7, 78, 34, 13, 5.0, 4.5 |
+| Silent | 105, 103, 108, 64, 12, 78, 9.5, 15, 4.7, 11 |
+
+So distant commits end after 1.5 and 2 s. **The later spikes miss the target of 10 ms from 3 s on,** and others of up to 61 ms came about 8 s after the loss. They fell in the same half seconds in both clusters, as did one of 37 ms before the loss. That points to the busy machine, but they were not traced. Nothing was run dilated, at full size or with large shards.
+
 ## What went wrong
 
 - The member that had just been replaced was made a learner again, since its last answers were still fresh enough to count it as up.
