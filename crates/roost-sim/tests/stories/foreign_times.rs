@@ -119,6 +119,26 @@ fn a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
+/// The second metro has logged a false word. All clocks are put right, and it reboots.
+pub fn metro_reboots_with_logs_that_are_hours_ahead() -> (Sim, ObjectKey) {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
+    sim.nodes().for_each(|id| sim.step_clock(id, 0));
+    sim.nodes().skip(5).for_each(|id| sim.restart(id));
+    (sim, hall)
+}
+
+#[test]
+fn an_order_gives_the_true_time_to_a_metro_that_rebooted_with_logs_that_are_ahead() {
+    let (mut sim, hall) = metro_reboots_with_logs_that_are_hours_ahead();
+    sim.run_for(secs(10));
+    sim.accept_true_time();
+    sim.wait_until_healthy();
+    for id in sim.nodes() {
+        assert!(sim.core(id).unwrap().context().clock.skew_ms().abs() <= 125);
+    }
+    assert_eq!(chart(&mut sim, &hall), "h.");
+}
+
 /// No node can tell this from a long outage beside a metro that is right.
 #[test]
 fn assumed_a_metro_that_reboots_with_fast_clocks_follows_a_false_word_in_the_only_other() {

@@ -7,6 +7,7 @@ use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 use super::setup::{
     cluster, crash_all_in, id_registered_in, nodes_in, register_in, takes_a_write_within,
 };
+use crate::foreign_times::metro_reboots_with_logs_that_are_hours_ahead;
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
@@ -128,4 +129,14 @@ fn known_bug_an_object_serves_though_its_import_was_killed() {
     sim.import(&backup);
     assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "a second run fails too");
     assert!(serves, "KNOWN BUG: it waits for the rest of the file");
+}
+
+/// Seed 40 of 258cc2fb.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_whose_logs_are_ahead_takes_the_true_time_from_another_after_a_reboot() {
+    let (mut sim, _) = metro_reboots_with_logs_that_are_hours_ahead();
+    sim.run_for(secs(15));
+    assert!(!sim.waits_for_time(), "KNOWN BUG: keepers that are behind its logs count as paused");
+    sim.health().unwrap();
 }
