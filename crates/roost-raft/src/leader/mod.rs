@@ -32,6 +32,7 @@ use crate::replication::{
     AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, ReadShortcuts,
     RollCalls, Shortcuts, WriteThrottle,
 };
+use crate::roster;
 use crate::timing::LONGEST_LAG;
 
 /// The leader must give up the lead.
@@ -348,9 +349,13 @@ impl Leadership {
     /// It was elected for its log, but its time keeps it from serving, and another's would not.
     fn must_make_way(&self, cx: &Context, member: &Member) -> bool {
         let is_free = self.recovery.is_none() && self.handover.is_none();
-        is_free
-            && member.state.commit() >= self.first
-            && member.fit_leaders(cx).is_some_and(|fit| !fit.is_empty() && !fit.contains(&cx.me))
+        let is_unfit =
+            || member.fit_leaders(cx).is_some_and(|fit| !fit.is_empty() && !fit.contains(&cx.me));
+        // A leaving node has no time once it is only in the shards of nodes that are still joining.
+        let has_given_up_time = || {
+            !cx.clock.keeps_time() && !cx.clock.seeks_time() && !roster::is_active(&cx.map, cx.me)
+        };
+        is_free && member.state.commit() >= self.first && (is_unfit() || has_given_up_time())
     }
 
     fn review_members(&mut self, cx: &Context, host: &mut Host<'_>, member: &mut Member) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, SiteId};
 use roost_sim::{Sim, ms, secs};
 
 use crate::known_bugs::setup::{cluster, is_healthy, register_in};
@@ -142,4 +142,35 @@ fn a_node_joins_though_a_founder_dies_before_it_has_told_its_time() {
         sim.restart(added);
         assert!(all_join_within(&mut sim, secs(20), &[added]), "{sites} x {nodes_per_site}");
     }
+}
+
+/// Seed 4010075 of dc15e7ef.
+#[test]
+fn a_retired_node_with_no_time_passes_on_the_shard_of_one_that_is_joining() {
+    let mut sim = cluster(&[5, 5], 1);
+    let new = sim.add_node(SiteId(0));
+    sim.run_for(secs(5));
+    let status = sim.statuses(new).remove(0);
+    let others = Vec::from_iter(status.members.iter().copied().filter(|&it| it != new));
+    let [retired, staying, first_dead, second_dead] = others[..] else { panic!("{others:?}") };
+
+    // The shard has no quorum while the retired node leaves all its others, and so gives up the time.
+    [first_dead, second_dead].into_iter().for_each(|id| sim.crash(id));
+    sim.bar_relays();
+    sim.isolate(&[new]);
+    sim.run_for(secs(2));
+    sim.retire(retired);
+    assert!(
+        sim.run_until(secs(60), |sim| !sim.core(retired).unwrap().context().clock.keeps_time())
+    );
+
+    // Only the retired node reaches both others, so it is elected.
+    sim.mend_links();
+    sim.bar_relays();
+    sim.partition(&[new], &[staying]);
+    let is_elected = |sim: &Sim| sim.statuses(new).iter().any(|it| it.leader == Some(retired));
+    assert!(sim.run_until(secs(15), is_elected));
+    sim.mend_links();
+    sim.run_for(secs(15));
+    assert!(sim.statuses(new).iter().all(|it| it.serving), "it neither serves nor hands over");
 }
