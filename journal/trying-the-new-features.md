@@ -12,7 +12,7 @@ Smaller things, in that build:
 - `roost restore` of a migrating object changes nothing, but says that the object was deleted, imported or stalled.
 - `roost changes --follow` exits if PostgreSQL or the cluster is down at its start. The manual now says so.
 - While the sign-in service is down, a token with an unknown key gets an `unknown_key` that is not retryable.
-- The claim `roles: [["gate"]]` satisfies `claims: { roles: "gate" }`.
+- The claim `roles: [["gate"]]` satisfies `claims: { roles: "gate" }`. That is fixed.
 - `roost status` writes a migrating object as `odefault/big/a`.
 - For 3 s or more, a node that had just joined answered with the retryable `old_build`.
 - The manual said that every caller under `roost dev` is a server. It did not give a route's `allow` values, the form of `turn.caller`, or that a schedule needs `timeZone`.

@@ -67,7 +67,7 @@ impl Claims {
 fn has(given: &Value, wanted: &Value) -> bool {
     match (given, wanted) {
         (_, Value::Array(all)) => all.iter().all(|wanted| has(given, wanted)),
-        (Value::Array(items), _) => items.iter().any(|item| has(item, wanted)),
+        (Value::Array(items), _) => items.iter().any(|item| !item.is_array() && has(item, wanted)),
         (_, Value::Object(all)) => {
             all.iter().all(|(name, wanted)| given.get(name).is_some_and(|it| has(it, wanted)))
         }
@@ -143,7 +143,7 @@ mod tests {
     fn a_claim_is_met_by_its_value_or_by_a_list_that_has_it_and_by_nothing_like_it() {
         let given = json!({
             "verified": true, "roles": ["gate", "bar"], "realm": {"roles": ["staff"]},
-            "scope": "seats:read seats:hold", "title": "not staff",
+            "scope": "seats:read seats:hold", "title": "not staff", "asked": [["gate"]],
         });
         let claims = Claims::from(given.as_object().unwrap().clone());
         let meets = |it: &Value| claims.first_unmet(&requirement(it.clone()).unwrap()).is_none();
@@ -163,6 +163,7 @@ mod tests {
             json!({"realm": "staff"}),
             json!({"scope": "seats"}),
             json!({"title": "staff"}),
+            json!({"asked": "gate"}),
         ] {
             assert!(!meets(&unmet), "{unmet}");
         }
