@@ -88,6 +88,10 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [typescript-on-sale](typescript-on-sale.md) | The example that people copy, and where a TypeScript call's time goes |
 | [fast-routes](fast-routes.md) | Routes run on every core |
 | [kept-connections](kept-connections.md) | `fetch` keeps its connections, and an effect can limit its runs |
+| [visitors-and-sign-in](visitors-and-sign-in.md) | Methods for anyone, a sign-in service's keys, and claims |
+| [long-migrations](long-migrations.md) | A migration of any size runs in steps |
+| [change-feed](change-feed.md) | Every committed change, read from the backup's log |
+| [bulk-and-scheduled-work](bulk-and-scheduled-work.md) | `roost each`, and schedules that fire once |
 | [web-apis-from-the-host](web-apis-from-the-host.md) | Signatures, time zones and forms in the sandbox |
 | [sdk](sdk.md) | The shape of a class |
 | [answering-callbacks](answering-callbacks.md) | A call's record is written in two steps, so that a callback can answer it |
@@ -107,6 +111,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | **Correctness** | |
 | [the-last-four-losses](the-last-four-losses.md) | Results are recorded, receivers tell their askers, and a node proves its answer by an echo |
 | [closing](closing.md) | A deadline waits for unfinished work |
+| [streaks](streaks.md) | A restart with no reboot needs no audit, and the hole that its review found |
 | [an-operators-word](an-operators-word.md) | Time that no clock measured needs an operator's word |
 | [shut-until-reconciled](shut-until-reconciled.md) | A restored tenant stays shut until it is reconciled |
 | [reads-that-could-be-written-back](reads-that-could-be-written-back.md) | An old build holds back only the reads that a client could write back |
@@ -162,6 +167,13 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
 | [where-the-time-goes](where-the-time-goes.md) | The full size beside its limit, by stage, machine and thread, before and after each large change |
+| [urgent-packets](urgent-packets.md) | Writes with little time to spare wait for no rest, fewer followers race, and why sharing nothing lost |
+| [rough-at-full-size](rough-at-full-size.md) | The rough on-sale's misses on 240 sites, a rush in one round trip, and one measure of lateness |
+| [bytes-between-nodes](bytes-between-nodes.md) | Where the bytes go, quotes for copies, and compression |
+| [slow-machines](slow-machines.md) | A node whose rounds are late beside its neighbours' gives up its shards and its clients |
+| [near-quorums](near-quorums.md) | A member is replaced at once if its loss has made the quorum distant |
+| [watches-by-property](watches-by-property.md) | A TypeScript watch wakes only for what it used |
+| [cheaper-methods](cheaper-methods.md) | What was tried to make TypeScript methods cheaper, and how little it gained |
 | [short-rounds](short-rounds.md) | Only packets wait for a rest, the node holds provisional replies, and what still fills a driver |
 | [far-links](far-links.md) | Far links get a thread and a beat, a full driver lends out its near ones, and copies cross once |
 | [work-off-the-driver](work-off-the-driver.md) | The driver steps no shard, and any shard thread steps any runner |
@@ -218,3 +230,4 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [owner-parts](owner-parts.md) | A shard's leader is split into layered parts, and two conventions become types, at a cost in lines |
 | [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
 | [short-manual](short-manual.md) | What left the manual, and the tuned rules that it used to give |
+| [details/](details) | The mechanism and rare cases that left the manual in its second cut |

@@ -81,5 +81,5 @@ A model that had written none of these changes read each.
 | Provisional replies; backlogs of followed entries; the mock of the guard on `fetch` | As strict. They follow a changed interface. |
 | A first request for a far object | **Its limit from end to end is 0.9 ms looser,** which is the way through the holder by the map. It had held only if the disks' dice fell well. A new check requires the turn within 0.5 ms of that way, where a wait for a neighbour takes 1.4 or more. |
 | The audit of random errands | As strict. It read through nodes that were lost for good, and now picks one that is up. |
-| A leader finds a damaged file | Its checks are the same, but its set-up now deletes earlier bases, which new dice had written. A leader reads back only its last base, so damage to an earlier one is the patrol's to find. **Only its author has read this change,** and that to three mocks of the shop's page, which now echo. |
-| A flood beside calls of a high priority | New, and it needed a machine too slow for its flood: a fast one served 20 million calls and refused none. Each call now takes 50 µs, and the checks are the same. Only its author has read this change. |
+| A leader finds a damaged file | Its checks are the same, but its set-up now deletes earlier bases, which new dice had written. A leader reads back only its last base, so damage to an earlier one is the patrol's to find. A second model judged it as strict, and noted that it no longer covers two damaged bases. It also read the change to three mocks of the shop's page, which now echo. |
+| A flood beside calls of a high priority | New, and it needed a machine too slow for its flood: a fast one served 20 million calls and refused none. Each call now takes 50 µs, and the checks are the same. A second model judged it as strict, and noted that it no longer covers a flood of very cheap calls. |
