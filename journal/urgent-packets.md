@@ -68,6 +68,21 @@ Both runs of the second pair, and the one before the changes, had the instrument
 These did not run in turn. The last began while about a third of the nodes still took the network for full, which ends all races and urgent packets. So its packets are too few.
 Before the changes, work that was 1.6 times dearer gave 11.9, and twice the load 11.3 with nothing shed. Those two had the same fault, and were not run again.
 
+### In turn
+
+Changes 1 to 7 alone, as `463560fc` against `69843f79`, at full size over 1 s with checkpoints, on a quiet 32-core EPYC.
+K is not fitted to it, and client threads cost about 110 µs a request there, against 68 on a quiet Xeon. So these are runs with all work about 1.6 times dearer.
+
+| Before → after | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|
+| Near writes' p99 | 10.18 → 9.53 | 11.55 → 10.46 | 11.56 → 11.80 |
+| Beyond the path | 4.7 → 4.3 | 5.1 → 4.2 | 5.6 → 6.0 |
+| Over 10, % | 1.3 → 0.4 | 4.1 → 1.9 | 4.5 → 4.5 |
+| CPU, µs | 375 → 369 | 385 → 378 | 366 → 384 |
+| Packets | 1.67 → 1.61 | 1.67 → 1.61 | 1.69 → 1.60 |
+
+Two seeds gained, and one did not. All three have a hot sale in Europe, where a tenth of all nodes' link threads were 89% busy or more. The first run of seed 4 was in doubt, since a node used 8.2 cores.
+
 ## Sharing nothing
 
 The rival design gives each core its own shards, links and gateway. Its cheap form is four nodes of two cores in each site, with clients that pick the lane. One run each.
