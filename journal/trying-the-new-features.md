@@ -6,6 +6,7 @@ The tester was a model that had written none of Roost, and read only the manual 
 
 **Killing every node just after a move left a gap in the backup,** though the store stayed up. Each feed then stopped until `--resync`, as it should at a gap. That happened in 3 of 4 rounds with moves, and in none of 6 without. No write was lost.
 The feed's author traced it to a name: the feed's notes shared a space with the row that has members keep their unshipped log.
+With that fixed, the same script left no gap in four rounds.
 
 Smaller things, in that build:
 
