@@ -83,3 +83,24 @@ A model that had written none of these changes read each.
 | The audit of random errands | As strict. It read through nodes that were lost for good, and now picks one that is up. |
 | A leader finds a damaged file | Its checks are the same, but its set-up now deletes earlier bases, which new dice had written. A leader reads back only its last base, so damage to an earlier one is the patrol's to find. A second model judged it as strict, and noted that it no longer covers two damaged bases. It also read the change to three mocks of the shop's page, which now echo. |
 | A flood beside calls of a high priority | New, and it needed a machine too slow for its flood: a fast one served 20 million calls and refused none. Each call now takes 50 µs, and the checks are the same. A second model judged it as strict, and noted that it no longer covers a flood of very cheap calls. |
+
+## Tests that changed with placement and copies
+
+A model that had written none of these changes read each, from adbfe750 to 815f66a3.
+
+| Check | Verdict |
+|---|---|
+| A scan of unborn ids, and its unit test | **They allow 5,000 reservations at once, where they allowed 1,000,** since the product's limit was raised on purpose. The slack of 500 and the rate are as before. |
+| The rest before a full-size load (25f58e7a) | **An easier start for runs with no checkpoints:** 6 s in place of 2. It hides that starved nodes spare the network for 5 s. Compare only runs with the same rest. |
+| A metro that waits for its audit (bcad5aa5) | As strict. It now reboots three machines, as the rule demands. Its old case has a test that wants service, and another that wants the wait beside an old disk. |
+| A lone member that wins a recovery (ea2c811b) | Stricter. It keeps the others apart, and all four seeds must meet the case, where one had to. It no longer runs the case in which they win. |
+| A read of an entry that never commits (210e84af) | As strict. It drops the followers' unsynced writes, which it had left to the dice, and must still catch its planted bug. |
+| That planted bug, `UncommittedRead` | It is now planted in the leader too, and the old story's read joins the open entry. A new story keeps the case with a roll call. That one still leaves the writes to the dice, which can fail it but not pass it. |
+| The feed's story of late files (05e30cd3) | As strict in what it asserts. Its set-up ships until every shard has, for up to 30 s, where it shipped for 2 s. It never judged that time. |
+| The feed's random story | New, and corrected twice before it landed. It compares stored keys and enlists a node only once its shards have bases, as nodes do. It still compares the feed's rows with the cut's. |
+| `has_news`, in the stories of late keepers | As strict. It reads compressed batches too. A malformed batch now counts as no news, where it panicked. |
+| A starved node's only busy shard | Stricter. A known bug became a test that wants no refusal. |
+| Packed batches | As strict, and the round trip is tested in both forms. |
+| The simulator's rests, pauses, watches and marks | They follow the node. A restart with no reboot now needs no audit there either, so the random rewinds have a twin with no reboot. |
+| A command for another tenant under `roost dev` | It expects a different error, as the rule demands, and now also that the tenant sees none of the first one's objects. |
+| The console's token, the queued sale, hot spots, slow links, the status of a long migration, and calls that gained `claims` | As strict. Their set-up follows a changed interface. |
