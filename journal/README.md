@@ -150,6 +150,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
 | [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes. [Its changes to the outside checker](patches/outside-checker.patch) |
+| [trying-placement-and-copies](trying-placement-and-copies.md) | What a model found in joined reads, copies, restarts with no audit and rolling upgrades |
 | [trying-the-six-rules](trying-the-six-rules.md) | What models that wrote none of the rules found on real processes |
 | [trying-the-new-features](trying-the-new-features.md) | What a model found in the feed, long migrations, watches, sign-in, `roost each` and schedules |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
