@@ -107,3 +107,52 @@ What stands in the way:
 **Two fresh seeds on an EPYC gave 10.04 and 9.84 ms,** against the release's 18.3 and 1,359 in turn: see [benchmarks](../docs/benchmarks.md#the-full-size-dilated). A third pair did not run.
 Work was dearer there. The canary, which is the release in every run, cost 248 and 250 µs beside this build and 236 and 229 beside the release, where a quiet Xeon gives about 200.
 More drivers then lent their links, which took 41 to 46 µs a request, and the busiest link threads were 95 to 98% busy. So that thread is the next to fill, and processor time was 1.3 times the release's.
+
+## After urgent packets, quotes for copies and the new placement (dc15e7ef)
+
+Seed 31, over 3 s with checkpoints, on twelve cores beside a second full-size run.
+
+| Near writes, ms | p50 | p99 |
+| --- | --- | --- |
+| Measured | 4.6 | 8.5 |
+| The limit: best path, a sync, five wake-ups | 4.0 | 8.5 |
+| Beyond the path | 1.2 | 2.8 |
+
+| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
+| --- | --- | --- | --- | --- |
+| A near write, by its owner | 4.16 / 6.11 | 5.02 / 8.83 | 8.57 / 9.92 | lis1 / sjc7 |
+| Follower reports | 0.62 / 1.30 | 0.67 / 1.70 | 0.85 / 3.10 | lax2-0 / mad4-0 |
+| Gateway awaits copies | 0.89 / 1.90 | 1.20 / 2.40 | 2.30 / 3.90 | akl3-0 / lis2-0 |
+| Gateway sends | 0.21 / 0.50 | 0.23 / 0.55 | 0.25 / 0.71 | par3-0 / lax2-0 |
+| Owner replies | 0.95 / 5.50 | 1.40 / 12.01 | 49.02 / 110.02 | hnl1-0 / man3-0 |
+| Packet waits | 0.04 / 0.27 | 0.05 / 0.35 | 0.13 / 0.87 | mad1-0 / par2-0 |
+| Round is held up | 0.00 / 0.12 | 0.00 / 0.16 | 0.00 / 0.35 | yyz5-0 / lax2-0 |
+| Round works | 0.07 / 0.44 | 0.08 / 0.49 | 0.14 / 0.51 | mad1-0 / sjc7-0 |
+| Sync | 0.34 / 0.50 | 0.35 / 0.56 | 0.39 / 0.68 | mad1-0 / mad1-0 |
+
+| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The calmer 90% | client | 0.53 | 35% | 3% | 1% | 0% | 1% | 60% |
+| The calmer 90% | copies | 0.09 | 9% | 0% | 0% | 0% | 0% | 91% |
+| The calmer 90% | driver | 0.72 | 62% | 4% | 1% | 0% | 4% | 28% |
+| The calmer 90% | far-links | 0.06 | 5% | 1% | 0% | 0% | 0% | 94% |
+| The calmer 90% | near-links | 0.10 | 31% | 8% | 2% | 0% | 3% | 56% |
+| The calmer 90% | shard | 0.36 | 9% | 0% | 0% | 0% | 0% | 90% |
+| The busiest 3 | client | 1.69 | 38% | 3% | 0% | 0% | 1% | 58% |
+| The busiest 3 | copies | 0.20 | 20% | 0% | 0% | 0% | 0% | 80% |
+| The busiest 3 | driver | 0.73 | 69% | 0% | 0% | 0% | 4% | 27% |
+| The busiest 3 | far-links | 0.15 | 10% | 4% | 1% | 0% | 0% | 85% |
+| The busiest 3 | near-links | 0.61 | 48% | 7% | 2% | 0% | 4% | 39% |
+| The busiest 3 | shard | 1.16 | 28% | 0% | 0% | 0% | 1% | 71% |
+
+| On the Xeon, 3 s, not in turn | p50 | p99 | Over 10 ms | Beyond the path | CPU, bytes and packets a request |
+|---|---|---|---|---|---|
+| adbfe750, seed 31 | 4.66 | 8.57 | 0.018% | 1.28 / 2.96 | 260 µs, 1,409, 1.76 |
+| dc15e7ef, seed 31 | 4.58 | 8.48 | 0.011% | 1.22 / 2.81 | 243 µs, 1,322, 1.77 |
+| Seed 32 | 4.54 | 8.65 | 0.071% | 1.22 / 2.85 | 243 µs, 1,436, 1.77 |
+| Seed 3, with hot sales in Europe | 4.62 | 9.35 | 0.47% | 1.27 / 3.06 | 255 µs, 1,416, 1.77 |
+
+**On seed 31 the work gained a tenth of a millisecond, which one run cannot tell from noise.** Its p99 was at the four-hop limit already, which a commit in three hops can beat. The gains are on seeds whose hot owners have a slow link: see [urgent packets](urgent-packets.md#in-turn).
+Client threads, which did not change, were 5% cheaper in the second run, so the fall in processor time is mostly the machine's. Packets did not fall at all. The 1.49 and 1.68 of shorter runs came from an earlier design and from nodes that still spared the network.
+
+**The last ones are hot owners in Europe,** `ams3` and `fra7` on seed 3, with 96% of its misses. Each has about thirty near peers, and writes to all of them in each batch.
