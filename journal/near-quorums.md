@@ -38,8 +38,3 @@ So distant commits end after 1.5 and 2 s. **The later spikes miss the target of 
 ## The cost
 
 In a metro of three sites with two nodes each, a restart of over a second now copies the node's shards to its sibling, and back.
-
-## A site lost at full size
-
-One dilated run of `dc15e7ef`, with `--lose-site killed --seed 32 --no-checkpoints`. Mumbai lost two of its six sites at 0.5 s, with a hot sale. Every request was answered, and every answer was right.
-Near writes to the lost site's objects took 722 ms at p99 and 801 at most, against the target of 400. Other regions' took 8.8 at p99. The report puts two thirds of the misses down to moves, which is not traced. The run is in doubt, since one node used 8.01 cores.

@@ -108,51 +108,34 @@ What stands in the way:
 Work was dearer there. The canary, which is the release in every run, cost 248 and 250 µs beside this build and 236 and 229 beside the release, where a quiet Xeon gives about 200.
 More drivers then lent their links, which took 41 to 46 µs a request, and the busiest link threads were 95 to 98% busy. So that thread is the next to fill, and processor time was 1.3 times the release's.
 
+## More seeds of 3e89de8f, by mistake
+
+These were meant as the closing runs of `dc15e7ef`, but the binary was copied from a stale folder. That showed only when the EPYC gave 820 bytes a request for the same commit. Compare checksums before quoting a run.
+Each ran on the Xeon, beside one other full-size run.
+
+| 3e89de8f | p50 / p99 | Over 10 ms | Beyond the path | CPU, bytes and packets a request |
+|---|---|---|---|---|
+| Seed 31, 3 s | 4.58 / 8.48 | 0.011% | 1.22 / 2.81 | 243 µs, 1,322, 1.77 |
+| Seed 32, 3 s | 4.54 / 8.65 | 0.071% | 1.22 / 2.85 | 243 µs, 1,436, 1.77 |
+| Seed 3, 3 s, with hot sales in Europe | 4.62 / 9.35 | 0.47% | 1.27 / 3.06 | 255 µs, 1,416, 1.77 |
+| Seed 32, 1 s, 1.6 times dearer | 5.50 / 10.89 | 2.8% | 2.19 / 5.37 | 418 µs, 1,789, 1.59 |
+| Rough, seed 3, 2 s | 5.11 / 20.8 | 2.9% | 1.91 / 6.29 | 292 µs, 1,821, 2.27 |
+| Seed 32, 3 s, with two of Mumbai's six sites killed; in doubt | 4.65 / 342 | 2.3% | 1.26 / 336 | 234 µs, 1,357, 1.69 |
+
+In the last, the longest wait for an orphan was 801 ms, against a target of 400, and one object changed its owner 113 times. That is not traced.
+`adbfe750`, in 64 codegen units and beside compilers, gave 8.57 on seed 31.
+
 ## After urgent packets, quotes for copies and the new placement (dc15e7ef)
 
-Seed 31, over 3 s with checkpoints, on twelve cores beside a second full-size run.
+On the EPYC, where work comes out about 1.5 times dearer, in turn with a trial in which a rest lasts at least 32 µs for each packet of its batch. [The patch](patches/longer-rests.patch) has that.
 
-| Near writes, ms | p50 | p99 |
-| --- | --- | --- |
-| Measured | 4.6 | 8.5 |
-| The limit: best path, a sync, five wake-ups | 4.0 | 8.5 |
-| Beyond the path | 1.2 | 2.8 |
-
-| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
-| --- | --- | --- | --- | --- |
-| A near write, by its owner | 4.16 / 6.11 | 5.02 / 8.83 | 8.57 / 9.92 | lis1 / sjc7 |
-| Follower reports | 0.62 / 1.30 | 0.67 / 1.70 | 0.85 / 3.10 | lax2-0 / mad4-0 |
-| Gateway awaits copies | 0.89 / 1.90 | 1.20 / 2.40 | 2.30 / 3.90 | akl3-0 / lis2-0 |
-| Gateway sends | 0.21 / 0.50 | 0.23 / 0.55 | 0.25 / 0.71 | par3-0 / lax2-0 |
-| Owner replies | 0.95 / 5.50 | 1.40 / 12.01 | 49.02 / 110.02 | hnl1-0 / man3-0 |
-| Packet waits | 0.04 / 0.27 | 0.05 / 0.35 | 0.13 / 0.87 | mad1-0 / par2-0 |
-| Round is held up | 0.00 / 0.12 | 0.00 / 0.16 | 0.00 / 0.35 | yyz5-0 / lax2-0 |
-| Round works | 0.07 / 0.44 | 0.08 / 0.49 | 0.14 / 0.51 | mad1-0 / sjc7-0 |
-| Sync | 0.34 / 0.50 | 0.35 / 0.56 | 0.39 / 0.68 | mad1-0 / mad1-0 |
-
-| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| The calmer 90% | client | 0.53 | 35% | 3% | 1% | 0% | 1% | 60% |
-| The calmer 90% | copies | 0.09 | 9% | 0% | 0% | 0% | 0% | 91% |
-| The calmer 90% | driver | 0.72 | 62% | 4% | 1% | 0% | 4% | 28% |
-| The calmer 90% | far-links | 0.06 | 5% | 1% | 0% | 0% | 0% | 94% |
-| The calmer 90% | near-links | 0.10 | 31% | 8% | 2% | 0% | 3% | 56% |
-| The calmer 90% | shard | 0.36 | 9% | 0% | 0% | 0% | 0% | 90% |
-| The busiest 3 | client | 1.69 | 38% | 3% | 0% | 0% | 1% | 58% |
-| The busiest 3 | copies | 0.20 | 20% | 0% | 0% | 0% | 0% | 80% |
-| The busiest 3 | driver | 0.73 | 69% | 0% | 0% | 0% | 4% | 27% |
-| The busiest 3 | far-links | 0.15 | 10% | 4% | 1% | 0% | 0% | 85% |
-| The busiest 3 | near-links | 0.61 | 48% | 7% | 2% | 0% | 4% | 39% |
-| The busiest 3 | shard | 1.16 | 28% | 0% | 0% | 0% | 1% | 71% |
-
-| On the Xeon, 3 s, not in turn | p50 | p99 | Over 10 ms | Beyond the path | CPU, bytes and packets a request |
+| dc15e7ef → longer rests | p99 | Avoidable misses, % | CPU, µs | Bytes | Packets |
 |---|---|---|---|---|---|
-| adbfe750, seed 31 | 4.66 | 8.57 | 0.018% | 1.28 / 2.96 | 260 µs, 1,409, 1.76 |
-| dc15e7ef, seed 31 | 4.58 | 8.48 | 0.011% | 1.22 / 2.81 | 243 µs, 1,322, 1.77 |
-| Seed 32 | 4.54 | 8.65 | 0.071% | 1.22 / 2.85 | 243 µs, 1,436, 1.77 |
-| Seed 3, with hot sales in Europe | 4.62 | 9.35 | 0.47% | 1.27 / 3.06 | 255 µs, 1,416, 1.77 |
+| Smooth, seed 3, 1 s | 10.26 → 37.3 | 1.5 → 2.6 | 367 → 328 | 820 → 813 | 1.56 → 1.58 |
+| Smooth, seed 4, 1 s | 9.92 → 9.80 | 0.88 → 0.74 | 348 → 344 | 817 → 809 | 1.56 → 1.56 |
+| Rough, seed 1, 2 s | 44.4 → 22.1 | 2.9 → 1.9 | 374 → 354 | 1,125 → 1,128 | 1.99 → 2.01 |
+| Rough, seed 3, 2 s | 35.5 → 13.2 | 8.9 → 5.4 | 406 → 388 | 1,094 → 1,121 | 1.97 → 2.01 |
 
-**On seed 31 the work gained a tenth of a millisecond, which one run cannot tell from noise.** Its p99 was at the four-hop limit already, which a commit in three hops can beat. The gains are on seeds whose hot owners have a slow link: see [urgent packets](urgent-packets.md#in-turn).
-Client threads, which did not change, were 5% cheaper in the second run, so the fall in processor time is mostly the machine's. Packets did not fall at all. The 1.49 and 1.68 of shorter runs came from an earlier design and from nodes that still spared the network.
+Before these three changes, the two smooth seeds gave 11.55 and 11.56 on [another EPYC](urgent-packets.md#in-turn). Both runs of seed 4, and the first of rough seed 3, had nodes over their eight cores. Seed 4's overseas snapshot reads had a p90 of 131 ms.
 
-**The last ones are hot owners in Europe,** `ams3` and `fra7` on seed 3, with 96% of its misses. Each has about thirty near peers, and writes to all of them in each batch.
+**The longer rests won three pairs of four, and are not in force yet.** The run that they lost shed 3,100 requests a second. The host withheld 1,356 s of processor time from it, against 11 at most from the others, so it must be run again.
