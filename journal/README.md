@@ -57,6 +57,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [many-watchers](many-watchers.md) | Watchers are woken in slices, and share one copy of each update |
 | [crowds-that-watch](crowds-that-watch.md) | Read sets, a thread for watches, differences, resting copies and a beat for crowds |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
+| [spans](spans.md) | OpenTelemetry spans, and what they cost a request that is not sampled |
+| [method-metrics](method-metrics.md) | Rates, errors and times for each method, and the dashboard |
 | **The node** | |
 | [priorities](priorities.md) | Ranks at the door, what a refusal costs, and the longer rounds that were taken back |
 | [one-flow-control](one-flow-control.md) | Four mechanisms fold into the window, and why the shard sends no number |
@@ -150,9 +152,13 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
 | [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes. [Its changes to the outside checker](patches/outside-checker.patch) |
+| [the-last-check](the-last-check.md) | What a model found when it judged clients' records on this release, and what it left out |
+| [the-finds-again](the-finds-again.md) | How 268 scripts of earlier model testers stand on this release |
+| [trying-the-fleet](trying-the-fleet.md) | What a model that read only the manual found in the change feed, traces and metrics |
 | [trying-placement-and-copies](trying-placement-and-copies.md) | What a model found in joined reads, copies, restarts with no audit and rolling upgrades |
 | [trying-the-six-rules](trying-the-six-rules.md) | What models that wrote none of the rules found on real processes |
 | [trying-the-new-features](trying-the-new-features.md) | What a model found in the feed, long migrations, watches, sign-in, `roost each` and schedules |
+| [trying-the-fleet](trying-the-fleet.md) | What a model found, from the manual alone, in SQL, traces, a new node and the metrics for each method |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
 | [simulated-shard-threads](simulated-shard-threads.md) | Each call of a shard thread is an event, and a planted bug stands for each trap |
@@ -175,6 +181,10 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [near-quorums](near-quorums.md) | A member is replaced at once if its loss has made the quorum distant |
 | [watches-by-property](watches-by-property.md) | A TypeScript watch wakes only for what it used |
 | [cheaper-methods](cheaper-methods.md) | What was tried to make TypeScript methods cheaper, and how little it gained |
+| [tuning-that-was-taken-back](tuning-that-was-taken-back.md) | Seven changes that won in models, and the collapse on fresh seeds after which they were reverted |
+| [after-a-new-owner](after-a-new-owner.md) | Why orphans waited long after the election, and what resumes their calls sooner |
+| [busy-link-threads](busy-link-threads.md) | Why priorities, sending in mid-round and a second thread for links were not kept, and what longer rests gain |
+| [flat-profiles](flat-profiles.md) | Three small cuts, three that lost, and what is full at the door, on a hot object and in TypeScript |
 | [short-rounds](short-rounds.md) | Only packets wait for a rest, the node holds provisional replies, and what still fills a driver |
 | [far-links](far-links.md) | Far links get a thread and a beat, a full driver lends out its near ones, and copies cross once |
 | [work-off-the-driver](work-off-the-driver.md) | The driver steps no shard, and any shard thread steps any runner |
@@ -194,6 +204,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [stadium](stadium.md) | A benchmark whose buyers act on what they see |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [first-release](first-release/README.md) | Every figure of 0.1.0, with its method |
+| [figures-before-the-redesign](figures-before-the-redesign.md) | Every figure of 0.3.0 and 0.4.0, with its method |
 | [figures-before-threads](figures-before-threads.md) | Every figure of 0.2.0, with its method |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |

@@ -104,3 +104,39 @@ A model that had written none of these changes read each, from adbfe750 to 815f6
 | The simulator's rests, pauses, watches and marks | They follow the node. A restart with no reboot now needs no audit there either, so the random rewinds have a twin with no reboot. |
 | A command for another tenant under `roost dev` | It expects a different error, as the rule demands, and now also that the tenant sees none of the first one's objects. |
 | The console's token, the queued sale, hot spots, slow links, the status of a long migration, and calls that gained `claims` | As strict. Their set-up follows a changed interface. |
+
+## Tests that changed with the last tuning
+
+A model that had written none of these changes read each, from b0f5fb7a to 6d38835b. It ran none of them. **Six are looser than before.**
+
+| Check | Verdict |
+|---|---|
+| The simulator's operator, for logs that are ahead (15f8515d) | **Not as strict. It is a new excuse for a seed that failed, and the guarantees gained a wait to match.** See below. |
+| The simulator's operator, beside a joining node (a0b02448) | **Looser in one case, and rightly.** If only a joining node's shard has three right wall clocks, the operator now mends the clocks, where the seed used to fail. Most clocks of the other shards are then wrong, which is outside the assumptions, and a node that counted that shard would carry time between founders. The limit is the same, and a new story asserts the refusal. But the old check matched the manual, which still says "one of its shards" with no exception. |
+| The benchmark's changes of owner (c89b3c5a) | **A truer count, and a less sensitive one.** It drops each answer that comes after one of a later version, so a real owner whose answers all came late is not counted. Latencies, and the checks of answers, do not use it. Counts of moves, the blame for misses, times beyond the path and the choice of a lost site's orphans do, so those do not compare with earlier runs. The gateway could instead have named the owner that gave the first answer. |
+| The instrument's charge for a write (4364d95f) | **Easier by about 4% of a driver, and fair.** It waives only its own look at `/proc`, and still charges the write. K was fitted before drivers wrote marks. No test covers the waiver. Figures from before and after it do not compare, and the difference is no gain. |
+| The rests of a busy node (c598a04b) | **Its longest rest is twice as long:** 1,280 µs for 640, and 880 for 440, since the product's was raised on purpose. The test of a rest that ends with a sync went from 30 packets to 10 to keep its figures, so nothing tests that for the longer rests. |
+| A full backlog of effects (23027512) | **Slightly looser.** Any number of 429s before the backlog is full now pass, where the first used to fail the next assertion. That is needed for a starved node, which may shed. It also passes a node that refuses large starts too soon, if it admits them later. Telling the two refusals apart would have kept that. The assertions after the wait are the same. |
+| The generator's requests, drawn ahead (586f4d0a) | As strict. The schedule and the read-back are the same. A generator for some sites may get more threads and connections than in earlier runs. |
+| "Property" for "member" (4a87474f) | As strict. Only the expected words changed. |
+| The load of `busy_shards.rs`, the refused settings, clocks in a failed story's report, and the stage `monitoring` | As strict. They only add. That stage is skipped with no Prometheus, but CI must install it. |
+
+### Logs that are ahead
+
+**What now passes.** Nodes that wait for the time for ever, while every clock that kept running is over 10 s behind their logs. The operator may now mend every wall clock, and then orders a jump back. Seeds 40 and 5003120 failed for that.
+The check of service within 10 s of a recovery calls the same operator, so it is looser too.
+
+**The excuse is wider than its case.** `explains` takes any time within 10 s of the span of all errors that were ever excused in the run, at any node, steering and pauses included. It does not ask whether the false word reached this node, as the check of leaders' times does.
+So a bug that carries a jump into other nodes' logs, as [the learner's](bugs/learner-carries-a-jump.md) did, now passes if they reboot before they lead. No test shows that the operator withholds this order. It should ask for `exposed`.
+
+**Could the system have been fixed?** [The mirror image](bugs/logs-ahead-refuse-true-time.md) is sound, and shows that nodes must not go *back* to the running clocks. It does not show that they must wait.
+In both images they could go *on* from their logs, as they would have with no reboot, and let the running clocks measure only the outage. For that a node would log how far its time is from each keeper's. Nobody has tried this, even on paper, so "no safe fix" is not proved.
+The wait loses nothing, needs an order that reached only some nodes or a pause, and has a way out. It should count as an open bug.
+
+### What was put back
+
+- **The excuse for logs that are ahead is gone,** and so is that wait from the guarantees. Its story is now a known bug's.
+- **The test of a full backlog** fails on any 429 before the backlog is full, unless that call waited 100 ms, as one must before it is shed.
+- The manual has the exception for a joining node.
+
+The same reader checked a066fbd1. The operator is again as at a0b02448. The test of a full backlog is as strict as before, but for a refusal that took over 100 ms, which on a starved machine may be any.

@@ -98,6 +98,50 @@ Their p99 beyond the path is 20 ms on the smooth run, and 144 to 187 on the roug
 | 2.0 | A visitor's request that is answered nearby, most likely after crossing to where a stray had taken the id |
 | 0.9 | A site's first request for a cold object |
 
+## A second look, at b0f5fb7a
+
+One run of seed 3 over 2 s, beside compilers, at 452 µs a request. 12.3% of near writes missed, all avoidably, and the p99 was 110 ms. Nothing was shed. Two nodes went over their eight cores, so it is in doubt.
+
+| | % of near writes | Missed, as % of all | Beyond the path, p50 |
+|---|---|---|---|
+| The four busiest sales | 20 | 6.3 | 4.3 ms |
+| Others whose owner has twenty sites within 10 ms | 22 | 3.1 | 4.1 |
+| A sale that opened on a metro of three | 1.9 | 1.6 | 12 |
+| Other openings | 2.6 | 0.6 | 2.9 |
+| The rest | 53 | 0.7 | 2.6 |
+
+**Three quarters of the misses are processor time that no placement removes.** The three objects of each busy sale were on three nodes already. The median driver was 83% busy, and the link threads of 99 nodes over 70%.
+So placement still does not weigh that thread: the busiest nodes of Amsterdam and Frankfurt were all at 87 to 97%, and a hot object had nowhere to go. Nor was a large object kept beside a hot one in this run, so the ration is unchanged.
+
+**The opening sets the p99.** Two of its objects came to one node, which answered 4,000 of each one's calls a second for 220 ms. One of them then moved twice more, and the hall came 360 ms after the opening.
+A third of one gateway's snapshot reads had gone to the far owners, and those that came late were passed on to the new one. Such reads now [go back to the copies](after-a-new-owner.md).
+That they were the cause is a guess. A model of twelve sites did not overload with or without the change: its p99 was 128 and 119 ms, which is one crossing.
+Objects of a rush still choose by their ids. They leave three shards on three continents before any can hear of another.
+
+**Followers that suit the callers were not built.** A second model priced each home again, with 0.55 ms for a relay, and the best member leading.
+
+| Expected avoidable misses, %, if half miss at | 8 ms | 7 ms |
+|---|---|---|
+| As built | 0.79 | 2.10 |
+| The owner chosen by three hops, not four | 0.79 | 2.08 |
+| Any four of its eight nearest as followers, chosen for a calm network | 0.83 | 2.09 |
+| The best owner for that moment's slow links | 0.68 | 1.63 |
+| And the best four of its nine nearest as followers | 0.65 | 1.48 |
+
+It does not bear out the first model's 0.19%, and we did not find why they differ. What gain there is needs new members for each spell of 3 s, and each of those is a copy of a whole shard.
+
+**Far requests** had a p99 of 163 ms beyond their path, and 5.6% were over 30.
+
+| % of far requests | |
+|---|---|
+| 1.9 | A visitor's request that went straight to where a stray had reserved the id, and drew it home. Its answer names the new site, so the benchmark takes its path to be nothing. It is within 30 ms of the way to the old one |
+| 0.6 | The same, but later than that. Most came within 1.2 s of the stray, before the region had heard, and went by the registrar |
+| 1.3 | Sales that opened |
+| 0.1 | Sales of lone sites. This seed has no hot one |
+| 1.7 | Other sales, not traced |
+
+No design spares the first row its crossing, and we left the definition as it is. So the target of 30 ms cannot be met on this traffic. For lone sites, fewer packets on long links would mean fewer losses, but that was not tried.
+
 ## What stands in the way
 
 - **European nodes' link threads.** With 30 peers within 10 ms they were 85 to 95% busy, and a write took 3.0 to 3.6 ms beyond its path there, against 2.5 elsewhere. That turns 5.5 ms of network into a miss. Placement sees only the driver's and shard threads' load.

@@ -256,7 +256,7 @@ What they wait behind is not known. The commit "Try a higher priority for the dr
 ### The full load is served
 
 Followers' reads then moved to client threads. At `846d9fd3`, with a profile-guided build and **eight** cores a machine, 240 machines answered every request of both on-sales, on the fifth time's seeds.
-Three things changed at once, so we do not know what each gave, or whether six cores would now do. [Benchmarks](../docs/benchmarks.md#many-machines) has the figures.
+Three things changed at once, so we do not know what each gave, or whether six cores would now do. [The page of that time](figures-before-the-redesign.md#many-machines) has the figures.
 
 - In the smooth run, the hottest owner ran 55,000 turns and 30,000 writes a second. The slowest node made 130 batches a second while its host withheld over three cores. Gateways near those two refused 1,000 to 3,000 tries a second, which the client repeated.
 - **The rough run's latencies are mostly the generator's.** It had one thread on each machine, took 149 µs a request, and was 6.2 s late at p99. That also spared the nodes the top of each rush. I should have given it three threads.
@@ -288,7 +288,7 @@ Questions for the finished build: do thirty machines still hold both on-sales, a
 
 ### The full size is worse
 
-Both beds ran a guided build of `ef26efe3`, whose profile was taken on an overloaded machine. [Benchmarks](../docs/benchmarks.md#many-machines) has the figures.
+Both beds ran a guided build of `ef26efe3`, whose profile was taken on an overloaded machine. [The page of that time](figures-before-the-redesign.md#many-machines) has the figures.
 
 On thirty, `846d9fd3` ran the same smooth seeds in turn, at 7.4 / 30 · 7.2 / 20 · 9.5 / 47 ms and 5,850 to 5,990 requests/s for each core. The new build served 5,830 to 5,840. **So all the work between them shows no gain there.**
 
@@ -320,3 +320,112 @@ No answer was wrong. **The hosts withheld 29 to 38% of the time that the machine
 - At peak the new threads are no worse, and perhaps better: the two ranges overlap. They cost 18% more processor time. The p99 is about twice the floor's, where the target is 1.25 times.
 - At three times the peak the release fell behind, and the new build did not. That is one run each.
 - The floor's one metro took 10 to 21 ms at p99, and its other 24 to 64. Which machines a metro gets matters more than which build it runs.
+
+## Questions for the eighth time
+
+Dilated, the full size now has a p99 of 8.5 to 10.3 ms. That method steals no time, and charges a packet what loopback costs. Since the ten machines above, the node has gained runs of calls, a cheaper door, urgent packets and a new placement.
+
+1. **Thirty machines.** Beside the release and the floor, what do the smooth and the rough on-sale take at peak, over a whole minute too? Where does a near write's time go, and does a lost site hold? One machine runs thirty nodes undilated only to a twelfth of that rate.
+2. **240 machines, if thirty hold.** Are 2 million requests/s on 8 million objects served with nothing shed, smooth, rough and with a site lost at peak? Every earlier build that held on thirty or 36 met something new there, since the busiest objects get eight times the requests, from eight times the peers.
+
+## The eighth time
+
+**Both targets are missed.** Thirty machines serve the peak at 1.6 to 3.3 times the floor's p99, where the target is 1.25. On 240, the metros with the busiest sales are overloaded, as they are under the release, and a lost site there is not survived in time.
+No run gave a wrong answer or lost a write, and no node crashed.
+
+Each site had an 8-core machine with one node and one generator, and the leading generator had a machine of its own. Builds were plain `--release`. Each run had a fresh cluster, 6 s of warm-up and the new build's generator.
+The floor ran on every machine at once, in fives, and is pooled. *Withheld* is the share of the time that the machines wanted to run and their hosts did not let them. Times are p50 / p99 in ms.
+
+### Thirty machines
+
+Zen 5, at 250,000 requests/s on a million objects. `b0f5fb7a` and the release, 0.4.0, took turns. Neither left a request unanswered in this table.
+
+| Near writes, and the time withheld | The floor before it | `b0f5fb7a` | The release |
+|---|---|---|---|
+| Smooth, 10 s, seed 8101 | 5.0 / 21 | 11.9 / 70, 32% | 9.4 / 35, 27% |
+| Seed 8102 | 4.5 / 23 | 11.4 / 57, 31% | 14.3 / 108, 38% |
+| Seed 8103 | 4.6 / 25 | 10.0 / 42, 28% | 14.0 / 185, 37% |
+| Seed 8103, with `--cores 3` | | 10.5 / 57, 30% | |
+| Seed 8101, with no slow link, and four machines profiled | 5.7 / 29 | 9.6 / 55, 32% | |
+| Rough, 60 s, seed 8111 | 4.6 / 22 | 11.9 / 78, 24% | Not run |
+| Rough, 15 s, seed 8112 | | 15.7 / 67, 29% | 12.6 / 74, 29% |
+| Seed 8113 | 5.4 / 25 | 14.3 / 108, 27% | 13.6 / 144, 28% |
+
+**These runs do not rank the builds.** The smooth p99 follows the time withheld, whichever build runs. The rough pairs lost equal time, and there the new build has the worse median and the better tail. The rough minute had three seconds with a p99 of 350 to 440 ms, and no other over 120.
+
+Three differences show in every pair:
+
+| | `b0f5fb7a` | The release |
+|---|---|---|
+| Requests/s for each core, smooth | 4,400 to 4,660 | 5,040 to 5,230 |
+| **Snapshot reads from another continent, p90 in ms** | **124 to 166** | 12 to 46 |
+| Elections and moves in a smooth run | 31 to 102, and 1,900 to 3,900 | 0 to 10, and 190 to 300 |
+
+- The far reads are a regression, and are not traced. Over a tenth take a trip overseas. [Quotes for copies](bytes-between-nodes.md) are one suspect, since each copy has an eighth of the full size's readers here. The elections and moves are another.
+  The counters point to the second. Gateways that sent 3 to 10 snapshot reads a second to owners under the release sent 60 to 130 in the first run. But in the one run in which two of the release's nodes limped, some of its gateways sent about 50 too. A gateway has about 400 far reads a second, so 40 are enough to move the p90.
+- Five to twelve of the thirty nodes were judged to limp in each smooth run, with or without slow links, against one at most for the release. A node that lost three quarters of its time led nothing, as intended. But its neighbours were often starved too, and one node was trusted again 5 s later.
+
+**Where a near write's time goes.** With no slow link its median was 9.6 ms, beside the floor's 5.7. The stages' medians include far writes, and overlap.
+
+| | p50 in ms |
+|---|---|
+| A bare TCP round trip between two machines | 2.8 |
+| The gateway sends | 0.2 |
+| The owner's queue, turn and sync | 2.4 |
+| A follower takes entries, syncs and reports | 1.5 |
+| Of each of those two, the sync | 0.6 |
+| The gateway has the owner's reply, and awaits the copies | 1.6 |
+| The processor time of a thread's round | 0.09 |
+
+So three hops are over 4 ms of it, and the owner and a follower each spend 1 to 2 ms on neither syncing nor computing. That is rests, and waits for a core. With its own choice of threads, the new build kept none 70% busy in a smooth run, and the profile is flat.
+A node used 1.8 cores, its generator 0.45, the tunnels 0.4 and the kernel's workers 0.4. Four shard threads were each a tenth busy, woke 3,400 times a second between them, and stood in the run queue for two thirds as long as they ran.
+I expected fewer threads to shorten that wait. With `--cores 3` they waited a fifth as long and a core served 17% more, but writes were no quicker. That is one run.
+
+The bare round trip took 2.6 to 2.7 / 8 to 11 when idle, 2.2 to 2.9 / 14 to 19 beside the floor, and 2.8 to 3.8 / 12 to 32 beside the on-sale. A script timed it, whose own wake-ups are included.
+
+**A site and its nearest neighbour frozen,** 4 s into 12. The site was the busiest sale's, with 35,000 more carts.
+
+| | Near writes' p99 in the seconds before | Longest wait for an orphan | Afterwards |
+|---|---|---|---|
+| Seed 8104, `b0f5fb7a` | 405 to 803 ms | **6.9 s** | All answered, but the p99 was still 0.9 s after 7 s |
+| The release | 48 to 89 | 1.1 s | As before within 2 s |
+| Seed 8105, `b0f5fb7a` | 69 to 88 | 1.7 s | As before within 2 s |
+| The release | 320 to 8,600 | 14.6 s | 58,542 were never sent |
+
+Each build failed once, in a metro that was starved before the loss. In the first row, three of the four survivors each lost 3.4 to 4.6 cores to their hosts. The fourth answered 38,000 requests/s, and all four refused calls.
+No run met the target of 400 ms. These runs came before the change that resumes a failover's calls sooner.
+
+### 240 machines
+
+Zen 4, at 2 million requests/s on 8 million objects, with the code of `668c1e2e`. One run each. **This was the slowest set of that size so far:** the floor took 7.6 / 40 before and 7.4 / 39 after, with half of its time withheld. Roost's runs lost 32 to 37%, and the worst machine over three quarters.
+The bare round trip took 3.1 / 14 when idle, 4.0 / 26 beside the floor, and 5.7 to 7.3 / 38 to 52 beside the on-sale.
+
+| | Near writes' p50, p90 and p99 | Unanswered or unsent | For each core | Checked |
+|---|---|---|---|---|
+| Smooth, 12 s, seed 8201 | 27 ms, 295 ms, **10.1 s** | 294 of 23.9 million | 3,950 | 55 million |
+| The release, on that seed | 33 ms, 1.6 s, no answer | 4.4% | 4,080 | 55 million |
+| Rough, 10 s, seed 8211 | 38 ms, 157 ms, **3.4 s** | None | 3,790 | 51 million |
+| Smooth, seed 8202, with two of Singapore's seven sites frozen | 28 ms, no answer, no answer | **9.7%** | 3,660 | 55 million |
+
+- **The smooth run was not keeping up.** Its worst requests ended when the load did, so a longer run would have shed more. About 7,000 calls were given up, counting the warm-up's. Half of the owners had a p99 under 80 ms, and the ten busiest objects' writes had a median of 205.
+- The release did worse on that seed, but its run also lost more time: 37% against 32.
+- The rough run fell behind early, and answered slightly more than it was offered in its last seconds. Its busiest objects' worst writes still ended only with the load, so ten seconds do not show that it would last.
+- **The lost site's metro had collapsed before the loss.** Seed 8202 puts both of the two busiest sales there, and the world got 1.8 million answers a second before the freeze and 1.7 after. Survivors gave 3,000 to 8,000 good answers a second and up to 82,000 refusals, and their drivers made 24 to 170 batches.
+  Some orphans were never answered, so the run says nothing of how long a failover takes. Near writes in other regions kept a p99 of 143 ms.
+- Snapshot reads from another continent took 118 ms at p50 in the smooth run, and 45 under the release.
+
+**What was full: whole machines, and no one thread.** In the hot metros of the smooth run, the generator took 1.1 to 1.6 cores, the tunnels 0.3 to 0.7, and the host up to 2.3. The drivers ran for 43 to 60% of the time, and stood in the run queue for 26 to 42%.
+Client threads waited about as long as they ran, and shard threads longer. Once a gateway refuses, the retries feed it: the nodes that refused most sent up to three refusals for each good answer, and the generator pays for those on the same cores.
+
+A repeat of that seed, for profiles alone, was far less overloaded: Paris hardly refused, and Delhi's nodes refused 1,700 to 3,900 calls a second. So this set is at the edge. The profiles were flat. On a machine in Paris or Delhi, the largest entry of the node was copying memory, at 0.06 of a core on the driver.
+The copies thread is the only one whose load grew much from thirty machines, from 0.12 of a core to 0.34 on average and 0.72 at most.
+
+**What these runs cannot say** is whether eight cores of its own would carry a hot metro's node. The generator shared them, and the hosts took a third. The sixth time's 13 / 191 was on a set whose floor was 4.6 / 27, with a guided build.
+Next time I would give the hot metros' generators machines of their own, use the guided build, and look at the floor before spending a run.
+
+### The generator draws ahead again
+
+The seventh time's cure for late generators had gone with [the work that was not kept](work-that-was-not-kept.md). Each of 240 would again have drawn the whole world's requests while it sent, and given the busiest site one thread.
+`586f4d0a` brought it back before the large runs. A request then cost the generators 54 to 58 µs, as on thirty, where the sixth time's cost 149. In the rough run they were 14 ms late at p99, where they had been 6.2 s. On the overloaded machines of the smooth runs they were still late, for a p99 of 265 and 450 ms.
+
+The reports all came back this time. Each machine kept a compressed summary of a few kilobytes, and the leader checked one run while the next began. Gathering the samples, from one generator after another, still took about half of each run's three minutes.

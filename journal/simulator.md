@@ -209,3 +209,38 @@ one for copies passed with its behaviour switched off. Each now sets its situati
 shards serve, under node 5, and node 3 lags in its shards too. With a longer limit the seed passes, and node 0 is confirmed at 105.6 s, a minute after it started. So node 5 seems to send no copy for that long.
 That scenario slows copies to 2 or 64 KiB/s and then restores the pace, and we guessed that the scheduler still owed time for pages at the slow one. But no single page was charged 10 s or more. Many
 small bookings could add up to it, or the fault is elsewhere. A replay takes 3 s.
+
+## Fresh seeds after the redesign of 0.5.0
+
+A model ran 13,440 fresh seeds and 600 rushes while the last changes landed. They covered 127 simulated hours. No history failed its check.
+
+| Commit | First seed | Seeds | Rushes | Failed |
+|---|---|---|---|---|
+| b0f5fb7a | 5000000; rushes 6000000 | 2,840 | 400 | Rushes 6000287 and 6000368 |
+| a0b02448 | 5003000 | 1,400 | | 5003120 and 5003968 |
+| That, with the fixes of those two | 5005000 | 120 | | |
+| 5ecb8f51, with changes to gateways and links before they landed | 5006000 | 1,940 | | 5007686 |
+| The core of 668c1e2e | 5010000 | 740 | | |
+| 7def9333 | 5020000; rushes 6001000 | 4,920 | 200 | |
+| ba8ccd64 | 5030000 | 1,480 | | |
+
+| Failure | At fault | What changed |
+|---|---|---|
+| [A learner brought a false jump home](bugs/learner-carries-a-jump.md) | The system | A node goes by the shards in which it votes |
+| [A paused candidate held up its recovery](bugs/paused-candidate-waits-as-long-again.md) | The system | Its allowance for slow voters ends at 4 s |
+| [Both rushes, and seed 4010066](bugs/retired-leader-without-time.md#the-other-failure-was-the-simulators) | The simulator | Its operator counts no joining node's clock |
+| [Logs that are ahead of every running clock](bugs/logs-ahead-refuse-true-time.md) | The system | Nothing. From 15f8515d to the end of that table the simulator excused it, so those runs may hide more such seeds |
+
+Each has a story that fails without its fix. Four of the five failures were about the time, and none came from the changes that landed meanwhile.
+
+A seed costs 1.3 to 1.6 s of a busy processor and a rush 2.4 to 2.9, so 10,000 seeds take about four processor-hours. We looked for a cheap way to run more, but the profile is flat: `memmove` has 5%, and no other function 3%.
+
+## Ten thousand on one build
+
+Seeds 5040000 to 5049999 ran on the core of 6d38835b, with no excuse for logs that are ahead. They covered 91 simulated hours. No history failed its check, and five stopped a shard for over 15 s.
+
+| Seeds | Cause |
+|---|---|
+| 5040570, 5041761 and 5047186 | [Logs that are ahead](bugs/logs-ahead-refuse-true-time.md): each passes with that excuse |
+| 5048605 | Four nodes wait for the time beside one that kept a false one, while the other ten have the true time. The simulator's operator gives no order. Not traced further |
+| 5049614 | Not traced |

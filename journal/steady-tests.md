@@ -24,12 +24,16 @@ A stall of a second costs leases, so most causes were an election at a moment wh
 | A write that hangs takes one thread | Each new term begins the turn again | One more thread for each election |
 | An effect is begun once | A new leader begins it again | A trial with a change of leader does not count |
 | Health beside hung turns, and the state after a refused drain | Read during an election | They wait for its end |
+| A node whose backlog of effects is full | On a starved machine the third start waited 1.07 s and was shed, and the test took that 429 for a full backlog. This one was found under load | It waits for a refusal beside a full backlog |
+| A real cluster measures its round trips | A bug, found under load. A starved node timed its own waking too, and mapped loopback at 1 to 4.5 ms for ten minutes | The node takes the kernel's timing of the handshake |
 
 One failure was the method's own: continuing a whole process group also woke a node that its test had paused.
 
 The TypeScript client's tests already ran on a clock that stops with their process. Stalls of 2 to 6 s still failed three, since `Date.now`, intervals, `AbortSignal.timeout` and the tests' own timeouts ran on. All four now use that clock.
 
 ## What is left
+
+The tests of two drains at once and of a call that crashes in any way each failed once at a load of over 400, and their logs were lost. They then passed 32 and 8 runs on a busy machine, the first mostly on one shared core. Their causes are unknown.
 
 Real nodes keep real time, and a gateway gives up after 4 s. A stall that long fails any test whose client does not retry. Retrying there would hide the errors that those tests look for, so we did not.
 

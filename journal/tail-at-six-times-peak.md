@@ -131,7 +131,7 @@ since it fills what it is spared with rounds. So only one thread comes near the 
 
 ## Where this began
 
-`39c1fa68` beside 0.2.0 on a quiet host, after a warm-up of 2 s. [Today's figures](../docs/benchmarks.md#one-metro) have a longer warm-up and a contended host, so the two tables do not compare.
+`39c1fa68` beside 0.2.0 on a quiet host, after a warm-up of 2 s. [Later figures](figures-before-the-redesign.md#one-metro) have a longer warm-up and a contended host, so the two tables do not compare.
 
 | Requests/s a site | | p50 | p99 | For each core |
 |---|---|---|---|---|

@@ -104,7 +104,7 @@ What stands in the way:
 - **Packets.** They rose by a quarter, and they cost far more between real machines. There the gain [is not yet shown](separate-machines.md#questions-for-the-redesigned-threads).
 - **Slack.** Hot owners' drivers and link threads are 67 to 83% busy, so work that is 1.6 times dearer would fill them. That, twice the load and the rough on-sale have not been run on this build.
 
-**Two fresh seeds on an EPYC gave 10.04 and 9.84 ms,** against the release's 18.3 and 1,359 in turn: see [benchmarks](../docs/benchmarks.md#the-full-size-dilated). A third pair did not run.
+**Two fresh seeds on an EPYC gave 10.04 and 9.84 ms,** against the release's 18.3 and 1,359 in turn. A third pair did not run.
 Work was dearer there. The canary, which is the release in every run, cost 248 and 250 µs beside this build and 236 and 229 beside the release, where a quiet Xeon gives about 200.
 More drivers then lent their links, which took 41 to 46 µs a request, and the busiest link threads were 95 to 98% busy. So that thread is the next to fill, and processor time was 1.3 times the release's.
 
@@ -122,12 +122,12 @@ Each ran on the Xeon, beside one other full-size run.
 | Rough, seed 3, 2 s | 5.11 / 20.8 | 2.9% | 1.91 / 6.29 | 292 µs, 1,821, 2.27 |
 | Seed 32, 3 s, with two of Mumbai's six sites killed; in doubt | 4.65 / 342 | 2.3% | 1.26 / 336 | 234 µs, 1,357, 1.69 |
 
-In the last, the longest wait for an orphan was 801 ms, against a target of 400, and one object changed its owner 113 times. That is not traced.
+In the last, the longest wait for an orphan was 801 ms, against a target of 400, and one object seemed to change its owner 113 times. [Both were traced later](after-a-new-owner.md).
 `adbfe750`, in 64 codegen units and beside compilers, gave 8.57 on seed 31.
 
 ## After urgent packets, quotes for copies and the new placement (dc15e7ef)
 
-On the EPYC, where work comes out about 1.5 times dearer, in turn with a trial in which a rest lasts at least 32 µs for each packet of its batch. [The patch](patches/longer-rests.patch) has that.
+On the EPYC, where work comes out about 1.5 times dearer, in turn with a trial in which a rest lasts at least 32 µs for each packet of its batch.
 
 | dc15e7ef → longer rests | p99 | Avoidable misses, % | CPU, µs | Bytes | Packets |
 |---|---|---|---|---|---|
@@ -138,4 +138,96 @@ On the EPYC, where work comes out about 1.5 times dearer, in turn with a trial i
 
 Before these three changes, the two smooth seeds gave 11.55 and 11.56 on [another EPYC](urgent-packets.md#in-turn). Both runs of seed 4, and the first of rough seed 3, had nodes over their eight cores. Seed 4's overseas snapshot reads had a p90 of 131 ms.
 
-**The longer rests won three pairs of four, and are not in force yet.** The run that they lost shed 3,100 requests a second. The host withheld 1,356 s of processor time from it, against 11 at most from the others, so it must be run again.
+**The longer rests won three pairs of four.** They landed, and [were taken back](tuning-that-was-taken-back.md). The run that they lost shed 3,100 requests a second. The host withheld 1,356 s of processor time from it, against 11 at most from the others.
+
+## With urgent packets ahead of their batch (668c1e2e)
+
+A trial's build with the same behaviour, on smooth seed 3 over 1 s. It ran on an EPYC beside compilers, where client threads cost 132 µs a request, nearly twice a quiet Xeon's 68.
+Rests of 0.6 ms for nodes that lend their links came after it, and gave 10.5: see [busy threads for links](busy-link-threads.md).
+
+| Near writes, ms | p50 | p99 |
+| --- | --- | --- |
+| Measured | 5.6 | 10.9 |
+| The limit: best path, a sync, five wake-ups | 3.9 | 7.8 |
+| Beyond the path | 2.2 | 5.0 |
+
+| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
+| --- | --- | --- | --- | --- |
+| A near write, by its owner | 5.09 / 7.20 | 6.40 / 10.24 | 11.26 / 14.21 | dxb2 / syd1 |
+| Follower reports | 0.76 / 1.60 | 0.91 / 2.20 | 1.20 / 6.40 | fra3-0 / syd1-0 |
+| Gateway awaits copies | 1.10 / 2.40 | 1.60 / 3.60 | 2.60 / 4.40 | akl3-0 / lon7-0 |
+| Gateway sends | 0.22 / 0.64 | 0.26 / 0.70 | 0.31 / 140.03 | syd6-0 / hnl1-0 |
+| Owner replies | 1.20 / 7.30 | 1.80 / 14.01 | 50.02 / 110.02 | hnl1-0 / osa3-0 |
+| Packet waits | 0.05 / 0.32 | 0.07 / 0.45 | 0.18 / 0.99 | fra3-0 / fra3-0 |
+| Round is held up | 0.00 / 0.21 | 0.00 / 0.34 | 0.00 / 0.43 | yyz5-0 / fra3-0 |
+| Round works | 0.13 / 0.53 | 0.15 / 0.64 | 0.25 / 0.96 | mil4-0 / fra3-0 |
+| Sync | 0.38 / 0.61 | 0.40 / 0.72 | 0.48 / 1.00 | fra3-0 / fra3-0 |
+
+| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The calmer 90% | client | 0.98 | 31% | 4% | 1% | 0% | 2% | 63% |
+| The calmer 90% | copies | 0.14 | 14% | 0% | 0% | 0% | 0% | 86% |
+| The calmer 90% | driver | 0.79 | 72% | 0% | 0% | 1% | 6% | 21% |
+| The calmer 90% | far-links | 0.11 | 8% | 2% | 0% | 0% | 0% | 89% |
+| The calmer 90% | near-links | 0.65 | 49% | 9% | 4% | 0% | 5% | 34% |
+| The calmer 90% | shard | 0.64 | 15% | 0% | 0% | 0% | 1% | 84% |
+| The busiest 3 | client | 3.00 | 64% | 8% | 1% | 0% | 1% | 25% |
+| The busiest 3 | copies | 0.18 | 18% | 0% | 0% | 0% | 1% | 82% |
+| The busiest 3 | driver | 0.90 | 84% | 0% | 0% | 2% | 4% | 10% |
+| The busiest 3 | far-links | 0.18 | 14% | 4% | 0% | 0% | 0% | 82% |
+| The busiest 3 | near-links | 0.75 | 58% | 9% | 4% | 0% | 5% | 25% |
+| The busiest 3 | shard | 1.25 | 30% | 0% | 0% | 0% | 1% | 69% |
+
+A request took 424 µs of processor time, 818 bytes and 1.55 packets. No node used over 6.5 cores.
+
+**The last ones are four owners in Amsterdam and Frankfurt,** with four fifths of the misses. They lead hot sales whose buyers are in two metros, and slow links are aimed at them.
+At this cost of work even the median driver is 80% busy, and most nodes lend their links. A write waits for drivers and link threads twelve times, and no one wait stands out.
+
+## At the end of the tuning (6d38835b)
+
+Smooth seed 3 over 1 s, on twelve cores of an EPYC whose others were full, with the instrument of `b0f5fb7a`. That build gave 5.4 / 10.73 in the same way, two hours before. **So the last tuning did not move this seed.**
+
+| Near writes, ms | p50 | p99 |
+| --- | --- | --- |
+| Measured | 5.6 | 10.7 |
+| The limit: best path, a sync, five wake-ups | 3.9 | 7.7 |
+| Beyond the path | 2.2 | 4.8 |
+
+| A machine's p50 / p99, ms | Half of them | 90% | The last | Which |
+| --- | --- | --- | --- | --- |
+| A near write, by its owner | 5.21 / 7.29 | 6.30 / 10.24 | 9.21 / 20.99 | lis1 / gru4 |
+| Follower reports | 0.85 / 1.70 | 0.95 / 2.40 | 1.40 / 3.70 | ams6-0 / mad1-0 |
+| Gateway awaits copies | 1.10 / 2.60 | 1.50 / 3.50 | 2.60 / 4.30 | akl3-0 / lon7-0 |
+| Gateway sends | 0.28 / 0.79 | 0.33 / 0.85 | 0.42 / 0.99 | mil2-0 / mil2-0 |
+| Owner replies | 1.30 / 7.60 | 2.00 / 13.01 | 50.02 / 100.03 | hnl1-0 / fra2-0 |
+| Packet waits | 0.05 / 0.34 | 0.07 / 0.52 | 0.19 / 1.00 | fra3-0 / sin4-0 |
+| Round is held up | 0.00 / 0.23 | 0.00 / 0.35 | 0.00 / 0.44 | yyz5-0 / nyc2-0 |
+| Round works | 0.13 / 0.66 | 0.15 / 0.77 | 0.24 / 1.00 | mil2-0 / fra3-0 |
+| Sync | 0.39 / 0.63 | 0.41 / 0.76 | 0.49 / 1.10 | fra3-0 / fra3-0 |
+
+| Machines | Threads | Cores | Computing | Sending | Receiving | Disk | Waking | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The calmer 90% | client | 0.94 | 29% | 3% | 1% | 0% | 2% | 65% |
+| The calmer 90% | copies | 0.14 | 14% | 0% | 0% | 0% | 0% | 86% |
+| The calmer 90% | driver | 0.77 | 70% | 0% | 0% | 1% | 6% | 23% |
+| The calmer 90% | far-links | 0.11 | 8% | 2% | 0% | 0% | 0% | 89% |
+| The calmer 90% | near-links | 0.62 | 46% | 8% | 3% | 0% | 5% | 37% |
+| The calmer 90% | shard | 0.62 | 15% | 0% | 0% | 0% | 1% | 84% |
+| The busiest 3 | client | 2.32 | 50% | 5% | 1% | 0% | 2% | 42% |
+| The busiest 3 | copies | 0.22 | 22% | 0% | 0% | 0% | 0% | 78% |
+| The busiest 3 | driver | 0.90 | 84% | 0% | 0% | 2% | 5% | 10% |
+| The busiest 3 | far-links | 0.29 | 19% | 8% | 1% | 0% | 1% | 71% |
+| The busiest 3 | near-links | 0.87 | 64% | 16% | 4% | 0% | 4% | 13% |
+| The busiest 3 | shard | 1.55 | 37% | 0% | 0% | 0% | 1% | 61% |
+
+
+## Two runs of dc15e7ef on the Xeon
+
+Both are over 3 s with checkpoints. Seed 31 ran beside other work, and seed 3 on twenty quieter cores.
+
+| | p50 / p99 | Beyond the path, p99 | CPU, bytes and packets a request |
+|---|---|---|---|
+| Seed 31 | 4.50 / 8.14 | 2.89 | 257 µs, 820, 1.61 |
+| Seed 3 | p99 of 8.52 | 2.39 | 222 µs, 831, 1.64 |
+
+So the same hard seed takes 8.5 on one machine and 10.3 to 10.7 on another, where all work comes out 1.6 to 1.8 times dearer at the same K. K was never fitted on the EPYC.

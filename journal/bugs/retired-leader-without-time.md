@@ -9,7 +9,9 @@ A leader with no time does not serve, and only one that served handed over, but 
 
 **Test.** `a_retired_node_with_no_time_passes_on_the_shard_of_one_that_is_joining`.
 
-## The other failure is open
+## The other failure was the simulator's
 
 In seed 4010066 every machine reboots, and only two of the five founders have right clocks, so they rightly refuse the order. The simulator's operator mends no clock, since `has_three_right_clocks` finds three in the shard of a node that is still joining. The nodes do not count that shard.
-We take this for a fault of the simulator, from the seed's trace and the code. It has no story, and the check is unchanged.
+They must not: until a node is enlisted, its shards would pass one founder's time to another. So the operator now counts the same shards, and the seed passes with one mending of clocks. So do the rushes 6000287 and 6000368, which failed alike. Its limit of 15 s is unchanged.
+
+`the_clock_of_a_node_that_is_joining_does_not_bear_out_an_order` asserts the refusal, and then service once the clocks are mended.

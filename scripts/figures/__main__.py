@@ -1,4 +1,4 @@
-"""Regenerates the figures and plots of docs/benchmarks.md.
+"""Regenerates the figures and plots of journal/figures-before-threads.md.
 
 cargo build --release
 python3 scripts/figures run > docs/figures/results.jsonl   # or name some experiments

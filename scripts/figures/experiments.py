@@ -1,4 +1,4 @@
-"""Every run behind docs/benchmarks.md, and which of its figures are kept."""
+"""Every run behind journal/figures-before-threads.md, and which of its figures are kept."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -890,7 +890,7 @@ Content-Type: ${type2}\r
     string: (length = {}) => ({ kind: "string", ...length }),
     /** One of these strings. */
     enum: (...words) => ({ kind: "enum", words }),
-    /** Any JSON value. The members of its objects come back sorted by name. */
+    /** Any JSON value. The properties of its objects come back sorted by name. */
     json: () => ({ kind: "json" }),
     /** It may be left out. JSON has `null` for that, and code sees `undefined`. */
     optional: (value) => ({
@@ -898,8 +898,8 @@ Content-Type: ${type2}\r
       value
     }),
     /**
-     * A member that reads as `fallback` where it is left out, as in rows that are older than it. If its
-     * type is optional, a member that is there as `undefined` is not left out: it is stored as null.
+     * A property that reads as `fallback` where it is left out, as in rows that are older than it.
+     * If its type is optional, one that is there as `undefined` is not left out: it is stored as null.
      */
     withDefault: (value, fallback) => ({
       kind: "with_default",
@@ -917,7 +917,7 @@ Content-Type: ${type2}\r
       kind: "record",
       value
     }),
-    /** Members that are not listed are left out when a value is read or written. */
+    /** Properties that are not listed are left out when a value is read or written. */
     object: (members) => ({
       kind: "object",
       members: listed(members)
@@ -927,7 +927,7 @@ Content-Type: ${type2}\r
       const entries2 = t.array(t.object({ position: t.int(), mark: t.int(), value }));
       return { kind: "object", members: listed({ length: t.int(), previous: t.int(), entries: entries2 }) };
     },
-    /** One of several objects. Its member `tag` names which. */
+    /** One of several objects. Its property `tag` names which. */
     union: (tag, variants) => ({
       kind: "union",
       tag,

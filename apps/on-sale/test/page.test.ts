@@ -169,3 +169,12 @@ test("every seat and cent is kept when the bank loses answers and the hall's nod
   // A declined order's word to free its seat may still be on its way.
   for await (const { result } of hall.watch("counts")) if (result.held === 0) break;
 });
+
+test("the mock bank is not installed on a cluster that wants tokens", async (t) => {
+  const problem = { status: 401, code: "unauthenticated", detail: "no token", retryable: false };
+  const headers = { "content-type": "application/problem+json" };
+  t.mock.method(globalThis, "fetch", async () =>
+    Response.json({ ...problem, outcome: "not_applied" }, { status: 401, headers }),
+  );
+  await assert.rejects(openShop(cluster.dir, 0), /Nothing was changed/);
+});

@@ -12,8 +12,8 @@ use crate::remote::Remote;
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// CLASS, CLASS.FIELD, CLASS.FIELD.MEMBER, 'CLASS.METHOD()', 'CLASS.METHOD().ARGUMENT.MEMBER',
-    /// 'effect(NAME)', 'effect(NAME).MEMBER' or a route, such as 'GET /sales/{sale}'
+    /// CLASS, CLASS.FIELD, CLASS.FIELD.PROPERTY, 'CLASS.METHOD()', 'CLASS.METHOD().ARGUMENT.PROPERTY',
+    /// 'effect(NAME)', 'effect(NAME).PROPERTY' or a route, such as 'GET /sales/{sale}'
     name: String,
     #[command(flatten)]
     tenant: Tenant,

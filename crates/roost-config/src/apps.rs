@@ -72,7 +72,7 @@ pub struct Trial {
 #[serde(rename_all = "snake_case")]
 pub enum AppChange {
     Deploy(Box<Deploy>),
-    /// A class, field, member or method that releases may leave out.
+    /// A class, field, property or method that releases may leave out.
     Retire(String),
     /// The shapes of an export, or news of members that no shape shows.
     Import(Box<ShapeRecord>),
@@ -190,7 +190,7 @@ impl TenantApp {
             AppChange::Deploy(deploy) => self.take_in(deploy)?,
             AppChange::Retire(name) => ensure!(
                 self.shapes.retire(name),
-                "no release has had a class, field, member, method or effect named {name:?}"
+                "no release has had a class, field, property, method or effect named {name:?}"
             ),
             AppChange::Import(shapes) => self.shapes.import(shapes)?,
             AppChange::ImportSpans(spans) => self.past_spans.extend(spans),

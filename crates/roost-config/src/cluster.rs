@@ -167,7 +167,7 @@ pub enum ConfigChange {
     RecordBuild(Manifest),
     /// The shapes of an export, before its objects come in. Or just news of members that no shape shows.
     RecordImport(ShapeRecord),
-    /// A class, field, member or method that builds may leave out.
+    /// A class, field, property or method that builds may leave out.
     Retire(String),
     /// A build to which a node is changing.
     RecordDeploy(Description),
@@ -524,7 +524,7 @@ impl ClusterConfig {
             ConfigChange::Retire(name) => {
                 ensure!(
                     self.shapes.retire(name),
-                    "no build has had a class, field, member, method or effect named {name:?}"
+                    "no build has had a class, field, property, method or effect named {name:?}"
                 );
                 if !self.is_recorded_as_by_0_3() {
                     self.shapes.let_work_drop(name);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 /// How long an address is left to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -24,17 +24,14 @@ const ALL_TRIED_WITHIN: Duration = Duration::from_secs(1);
 pub struct Dialled {
     pub address: SocketAddr,
     pub socket: TcpStream,
-    /// How long the address that answered took, without the wait for those before it.
-    pub round_trip: Duration,
 }
 
 /// Fails once every address has failed. A silent one takes minutes to, so set a time limit.
 pub async fn dial(addresses: Vec<SocketAddr>) -> io::Result<Dialled> {
     race(addresses, |address| async move {
-        let began = Instant::now();
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        Ok(Dialled { address, socket, round_trip: began.elapsed() })
+        Ok(Dialled { address, socket })
     })
     .await
 }

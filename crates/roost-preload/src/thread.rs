@@ -125,6 +125,12 @@ impl Thread {
         }
     }
 
+    /// What it has done since its last charge was the instrument's own work.
+    pub fn waive(&mut self) {
+        self.ran = kernel::thread_time();
+        self.read_clock();
+    }
+
     /// Waits by `attempt`, which takes the longest real time that it may wait, if there is a limit.
     /// Returns `None` once it is `due`. Call [`Self::keep_pace`] first.
     pub fn wait<T>(

@@ -52,7 +52,11 @@ impl Shards {
         // A wide shard's members keep the time of their own metros, and do not go by each other.
         let links_metros = |shard| map.is_wide(shard) && !Bug::WideFellows.is_planted();
         let memberships = self.memberships().filter(|&(it, _)| counts(it) && !links_metros(it));
-        let sides = Vec::from_iter(memberships.flat_map(|(_, membership)| membership.sides()));
+        // A learner may yet be turned away, so it must not bring that shard's time into its own.
+        let (voting, learning): (Vec<_>, Vec<_>) =
+            memberships.map(|(_, membership)| membership).partition(|it| it.is_voter(me));
+        let memberships = if voting.is_empty() { learning } else { voting };
+        let sides = Vec::from_iter(memberships.into_iter().flat_map(|it| it.sides()));
         // A wide shard may need a leaving member's time before it can replace it. So that node goes by
         // its former fellows. It joins no other shard, and nobody goes by it.
         let is_needed = sides.is_empty()

@@ -231,7 +231,7 @@ impl<'de, K: DeserializeSeed<'de>> Visitor<'de> for OnlyKey<K> {
     type Value = Option<K::Value>;
 
     fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("an object of one member")
+        f.write_str("an object of one property")
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self::Value, A::Error> {

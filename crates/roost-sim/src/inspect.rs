@@ -164,6 +164,21 @@ impl Sim {
         self.nodes().find(is_sick).map_or(Ok(()), |id| Err(format!("node {id} is not confirmed")))
     }
 
+    /// A line for the clocks of each running node.
+    pub(crate) fn describe_clocks(&self) -> String {
+        let running = self.nodes().filter_map(|id| Some((id, &self.core(id)?.context().clock)));
+        running.fold(String::new(), |mut text, (id, clock)| {
+            let wall_ms = self.machines[id.0 as usize].clock.wall_offset_ms;
+            let time = if clock.keeps_time() { "time" } else { "guess" };
+            let error_ms = self.time_error_ms(id);
+            _ = write!(
+                text,
+                "\nn{id}: its wall clock is {wall_ms} ms out, and its {time} {error_ms}"
+            );
+            text
+        })
+    }
+
     /// A line for each member of each shard.
     pub fn describe_shards(&self) -> String {
         let of_node = |id| self.statuses(id).into_iter().map(move |status| (id, status));

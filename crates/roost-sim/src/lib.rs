@@ -353,7 +353,7 @@ impl Sim {
 impl Drop for Sim {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            tracing::error!("{}", self.describe_shards());
+            tracing::error!("{}{}", self.describe_shards(), self.describe_clocks());
             eprintln!("{:?} failed at {}", self.seed, trace::place().trim());
         }
     }

@@ -165,10 +165,14 @@ impl Sim {
             && keepers.iter().any(|&it| self.most_clocks_are_far_from(it, waiting, Ordering::Less))
     }
 
+    /// How far the node's time, or its guess, is ahead of the truth.
+    pub(crate) fn time_error_ms(&self, id: NodeId) -> i64 {
+        self.wall_offset_ms(id) - self.core(id).map_or(0, |it| it.context().clock.skew_ms())
+    }
+
     /// Whether three wall clocks of a waiting node's shard are far to that `side` of the keeper's time.
     fn most_clocks_are_far_from(&self, keeper: NodeId, waiting: &[NodeId], side: Ordering) -> bool {
-        let skew_ms = self.core(keeper).map_or(0, |it| it.context().clock.skew_ms());
-        let error_ms = self.wall_offset_ms(keeper) - skew_ms;
+        let error_ms = self.time_error_ms(keeper);
         let is_far = |it: &&NodeId| {
             let lead_ms = self.wall_offset_ms(**it) - error_ms;
             lead_ms.cmp(&0) == side && ms(lead_ms.unsigned_abs()) > MAX_STEERING
@@ -183,7 +187,11 @@ impl Sim {
                 && self.map().node(**it).state != NodeState::Gone
                 && self.wall_offset_ms(**it) == 0
         };
-        self.fellows_by_shard(id).iter().any(|it| it.iter().filter(is_right).count() > HARMLESS)
+        // Nobody goes by the shards of a node that has yet to be enlisted.
+        let counts =
+            |shard| !self.map.is_wide(shard) && !self.map.may_void(self.map.shard(shard).anchor);
+        let shards = self.statuses(id).into_iter().filter(|it| counts(it.shard));
+        shards.flat_map(|it| it.voters).any(|it| it.iter().filter(is_right).count() > HARMLESS)
     }
 
     fn wall_offset_ms(&self, id: NodeId) -> i64 {

@@ -164,7 +164,7 @@ export function topic<T extends Type>(
 
 /**
  * A method that hears how a message or an effect ended. `outcome` is the whole type of a success: one
- * with a member that it lacks is kept as failed work, since that member would be lost.
+ * with a property that it lacks is kept as failed work, since that property would be lost.
  */
 export function callback<V extends Type, M extends Members = NoMembers>(
   options: { args?: M; outcome: V; returns?: never },

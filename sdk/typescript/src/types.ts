@@ -7,7 +7,7 @@ export interface Declaration {
   readonly [option: string]: unknown;
 }
 
-/** Code reads an `Out` and may write an `In`. They differ where a member has a default. */
+/** Code reads an `Out` and may write an `In`. They differ where a property has a default. */
 export interface Type<Out = unknown, In = Out> extends Declaration {
   /** Only for the compiler: it is never set. */
   readonly types?: { readonly out: Out; readonly in: In };
@@ -108,7 +108,7 @@ export const t = {
   /** One of these strings. */
   enum: <const Word extends string>(...words: Word[]): Type<Word> => ({ kind: "enum", words }),
 
-  /** Any JSON value. The members of its objects come back sorted by name. */
+  /** Any JSON value. The properties of its objects come back sorted by name. */
   json: (): Type<Json> => ({ kind: "json" }),
 
   /** It may be left out. JSON has `null` for that, and code sees `undefined`. */
@@ -120,8 +120,8 @@ export const t = {
   }),
 
   /**
-   * A member that reads as `fallback` where it is left out, as in rows that are older than it. If its
-   * type is optional, a member that is there as `undefined` is not left out: it is stored as null.
+   * A property that reads as `fallback` where it is left out, as in rows that are older than it.
+   * If its type is optional, one that is there as `undefined` is not left out: it is stored as null.
    */
   withDefault: <T extends Type>(
     value: T,
@@ -151,7 +151,7 @@ export const t = {
     value,
   }),
 
-  /** Members that are not listed are left out when a value is read or written. */
+  /** Properties that are not listed are left out when a value is read or written. */
   object: <M extends Members>(members: M): Type<ObjectOutput<M>, ObjectInput<M>> => ({
     kind: "object",
     members: listed(members),
@@ -163,7 +163,7 @@ export const t = {
     return { kind: "object", members: listed({ length: t.int(), previous: t.int(), entries }) };
   },
 
-  /** One of several objects. Its member `tag` names which. */
+  /** One of several objects. Its property `tag` names which. */
   union: <const Tag extends string, V extends Variants>(
     tag: Tag,
     variants: V,

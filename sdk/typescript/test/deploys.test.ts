@@ -61,7 +61,7 @@ test("after a rollback, whatever has a member that the code lacks waits and lose
   await world.advance(1000);
   assert.match(
     (await world.failed())[0]?.error ?? "",
-    /lacks the member `desk.put\(\).ticket.note`/,
+    /lacks the property `desk.put\(\).ticket.note`/,
   );
 
   await world.deploy(noted);

@@ -109,11 +109,36 @@ fn owner_seen(map: &Geography, sample: &Sample) -> Option<(u64, Micros, Site)> {
 
 fn handovers(map: &Geography, samples: &[Sample]) -> Vec<Handover> {
     let mut owners: Vec<_> = samples.iter().filter_map(|sample| owner_seen(map, sample)).collect();
-    owners.sort_unstable();
+    owners.sort_unstable_by_key(|&(version, seen, _)| (seen, version));
+    // An answer that is older than one before it names the wrong owner for its version: a retried write
+    // has its first try's version, and a late answer has the owner that its gateway knows by then.
+    let mut newest = 0;
+    owners.retain(|&(version, ..)| {
+        newest = version.max(newest);
+        version == newest
+    });
     owners.dedup_by_key(|(_, _, owner)| *owner);
     let handover = |pair: &[(u64, Micros, Site)]| {
         let [(_, _, from), (version, seen, to)] = [pair[0], pair[1]];
         Handover { from, to, version, seen }
     };
     owners.windows(2).map(handover).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_are_retried_across_a_failover_show_one_change_of_owner() {
+        let write = |nth: usize| {
+            let is_retried = nth % 2 == 1;
+            let mut sample = Sample::put(2, is_retried.into(), 1.0 + nth as f64 / 1e3);
+            sample.operation.ended += if is_retried { 300_000 } else { 0 };
+            sample
+        };
+        let samples = Vec::from_iter((0..21).map(write).chain([Sample::put(2, 1, 1.4)]));
+        let changes = handovers(&Geography::two_metros(), &samples);
+        assert_eq!(Vec::from_iter(changes.iter().map(|it| (it.from, it.to))), [(0, 1)]);
+    }
 }

@@ -27,6 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use self::caller::THOUGHT;
 use self::fleet::{Fleet, Terms};
 pub use self::schedule::{ReadBack, Schedule};
+use self::schedule::{busiest_second, draw_ahead};
 use self::senders::{Pace, Senders};
 use crate::analysis::Analysis;
 use crate::costs::{self, SideCpu};
@@ -104,21 +105,18 @@ struct Generator<'a> {
 impl Generator<'_> {
     fn carry_out(mut self, mut plan: Plan, rng: Rng, setting: Setting) -> Result<Option<Report>> {
         let (run, sample_log) = (self.run.clone(), SampleLog::new()?);
-        let senders = Senders::new(self.options, &run, &sample_log, &plan);
-        let (bulk, threads) = (
-            Senders {
-                patience: BULK_PATIENCE,
-                retries: true,
-                holds_back: true,
-                mint_token: None,
-                ..senders
-            },
-            senders.threads,
-        );
+        let mut senders = Senders::new(self.options, &run, &sample_log, &plan);
+        let bulk = Senders {
+            patience: BULK_PATIENCE,
+            retries: true,
+            holds_back: true,
+            mint_token: None,
+            ..senders
+        };
 
         announce(self.options, &run, "setting the objects up");
         self.set_up(bulk, &plan)?;
-        let (observed, cpu) = self.load(senders, &mut plan, rng)?;
+        let (observed, cpu) = self.load(&mut senders, &mut plan, rng)?;
         self.fleet.meet(&run.clock, 0)?;
         announce(self.options, &run, "reading the objects back");
         let jobs = std::mem::take(&mut self.read_back).into_jobs();
@@ -126,7 +124,7 @@ impl Generator<'_> {
         plan.scripts.clear();
 
         let troubles = run.live.troubles().clone();
-        let own = Account { troubles, cpu, threads, clock_error: 0 };
+        let own = Account { troubles, cpu, threads: senders.threads, clock_error: 0 };
         let Some((account, parts)) = self.fleet.gather(&run.clock, own, sample_log.finish()?)?
         else {
             return Ok(None);
@@ -159,11 +157,17 @@ impl Generator<'_> {
     /// Also returns the CPU time that this machine spent outside the nodes.
     fn load(
         &mut self,
-        senders: Senders<'_>,
+        senders: &mut Senders<'_>,
         plan: &mut Plan,
         rng: Rng,
     ) -> Result<(Observed, SideCpu)> {
         let (warmup, seconds) = (self.options.warmup, f64::from(self.options.seconds));
+        let mut read_back = std::mem::take(&mut self.read_back);
+        let jobs = Schedule::new(&mut plan.streams, -warmup, seconds, rng);
+        let mut jobs = noting(jobs, senders.run, &mut read_back);
+        let drawn = draw_ahead(&mut jobs, &senders.run.share);
+        senders.grow_for(self.options, busiest_second(&drawn) as f64);
+
         let (clock, lead_in) = (&senders.run.clock, HEAD_START + (warmup * 1e6) as Micros);
         let asked = self.asked_start()?.map_or(0, |seconds| clock.at_unix(seconds));
         let start = self.fleet.meet(clock, asked.saturating_sub(lead_in))? + lead_in;
@@ -174,9 +178,7 @@ impl Generator<'_> {
             &format!("loading, and measuring from Unix time {start_unix:.1}"),
         );
         let window = Window { start, end: start + (seconds * 1e6) as Micros };
-        let mut read_back = std::mem::take(&mut self.read_back);
-        let jobs = Schedule::new(&mut plan.streams, -warmup, seconds, rng);
-        let jobs = noting(jobs.map(|(at, job)| (window.at(at), job)), senders.run, &mut read_back);
+        let jobs = drawn.into_iter().chain(jobs).map(|(at, job)| (window.at(at), job));
 
         let (stage, leads) = (&Stage::new(senders.run, window), self.fleet.leads());
         let mut scripts: Vec<_> = plan.scripts.iter_mut().map(|script| script.run(stage)).collect();
@@ -266,11 +268,11 @@ fn stop_on_signals(run: Arc<Run>) -> Result<()> {
 }
 
 /// Passes the whole world's jobs on, noting those whose objects this generator must read back.
-fn noting<'a>(
-    jobs: impl Iterator<Item = (Micros, Job)> + 'a,
+fn noting<'a, When>(
+    jobs: impl Iterator<Item = (When, Job)> + 'a,
     run: &'a Run,
     read_back: &'a mut ReadBack,
-) -> impl Iterator<Item = (Micros, Job)> + 'a {
+) -> impl Iterator<Item = (When, Job)> + 'a {
     jobs.inspect(|(_, job)| {
         if run.share[job.object.home].is_some() {
             read_back.note(job);

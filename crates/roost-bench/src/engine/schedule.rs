@@ -9,6 +9,9 @@ use crate::plan::Stream;
 /// The most single rows that a generator reads back. Versions vouch for the rest.
 const ROWS_READ_BACK: usize = 20_000;
 
+/// The most that a generator draws before the load starts: some minutes of a site's peak, in 250 MB.
+const MOST_DRAWN_AHEAD: usize = 2_000_000;
+
 /// Poisson arrivals of several streams, merged.
 pub struct Schedule<'a> {
     streams: &'a mut [Box<dyn Stream>],
@@ -45,6 +48,22 @@ impl Iterator for Schedule<'_> {
 
 fn arrival_after(at: f64, stream: &dyn Stream, rng: &mut Rng) -> f64 {
     at - (1.0 - rng.f64()).ln() / stream.rate(at)
+}
+
+/// The first jobs of the sites in `share`, unless that has them all. Drawing the jobs of 239 other
+/// sites takes up to a core, which during the load would make a generator late.
+pub fn draw_ahead(
+    jobs: &mut impl Iterator<Item = (f64, Job)>,
+    share: &[Option<usize>],
+) -> Vec<(f64, Job)> {
+    let is_part = share.contains(&None) && share.iter().any(Option::is_some);
+    let most = if is_part { MOST_DRAWN_AHEAD } else { 0 };
+    jobs.filter(|(_, job)| share[job.site].is_some()).take(most).collect()
+}
+
+/// How many of the jobs fall in their busiest second.
+pub fn busiest_second(jobs: &[(f64, Job)]) -> usize {
+    jobs.chunk_by(|a, b| a.0.floor() == b.0.floor()).map(<[_]>::len).max().unwrap_or(0)
 }
 
 /// The reads that would show a lost write: one of each written object, and a fair sample of rows.

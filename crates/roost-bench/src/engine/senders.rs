@@ -39,6 +39,8 @@ pub struct Senders<'a> {
     pub run: &'a Arc<Run>,
     pub sample_log: &'a SampleLog,
     pub threads: usize,
+    /// Those that a client chooses among.
+    pub nodes_per_site: usize,
     pub clients_per_site: usize,
     /// If there are any, each of them in turn sends a request of the load.
     pub buyers_per_site: Option<usize>,
@@ -63,24 +65,17 @@ impl<'a> Senders<'a> {
         let (world, own_sites) = (&run.world, run.share.iter().flatten().count().max(1));
         let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
         let highest = (0..options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
-        let own_rate = highest * own_sites as f64 / run.share.len() as f64;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let enough =
-            ((own_rate / RATE_PER_THREAD).ceil() as usize).min(cores - 1).clamp(1, MAX_THREADS);
-        let threads = options.threads.map_or(enough, usize::from);
         let nodes_per_site = world.map.sites().map(|site| world.nodes_in(site).len()).max();
         let nodes_per_site = nodes_per_site.filter(|_| options.by_lane.is_none()).unwrap_or(1);
-        let node_rate = own_rate / (own_sites * nodes_per_site) as f64;
-        let connections = options.connections.map_or(connections_for(node_rate), usize::from);
-        let clients = plan.clients_per_site.max(connections * nodes_per_site);
         // `roost dev` needs none, and earlier releases check none there, so their figures would not compare.
         let is_dev = world.cluster.nodes.iter().any(|node| node.process.is_some());
         let has_own_tokens = (plan.own_tokens || options.browsers.is_some()) && !is_dev;
-        Self {
+        let mut senders = Self {
             run,
             sample_log,
-            threads,
-            clients_per_site: clients.next_multiple_of(nodes_per_site),
+            threads: 1,
+            nodes_per_site,
+            clients_per_site: plan.clients_per_site,
             buyers_per_site: options.browsers.map(|buyers| usize::from(buyers) * nodes_per_site),
             mint_token: options.mint_token.as_ref().filter(|_| has_own_tokens),
             by_lane: options.by_lane.as_deref(),
@@ -89,7 +84,21 @@ impl<'a> Senders<'a> {
             retries: plan.retries,
             holds_back: plan.holds_back,
             fresh_keys: plan.fresh_keys,
-        }
+        };
+        senders.grow_for(options, highest * own_sites as f64 / run.share.len() as f64);
+        senders
+    }
+
+    /// Adds the threads and clients that it lacks to send so many requests a second.
+    pub fn grow_for(&mut self, options: &Options, rate: f64) {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let enough = ((rate / RATE_PER_THREAD).ceil() as usize).min(cores - 1).min(MAX_THREADS);
+        self.threads = options.threads.map_or(self.threads.max(enough), usize::from);
+        let nodes = self.run.share.iter().flatten().count().max(1) * self.nodes_per_site;
+        let connections = connections_for(rate / nodes as f64);
+        let clients = options.connections.map_or(connections, usize::from) * self.nodes_per_site;
+        self.clients_per_site =
+            self.clients_per_site.max(clients).next_multiple_of(self.nodes_per_site);
     }
 
     /// Sends the jobs that belong to this generator's sites, and waits for their outcomes.

@@ -1,4 +1,4 @@
-//! What the figures say of a generator that cannot keep up.
+//! How a generator keeps up, and what the figures say of one that cannot.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,6 +9,7 @@ use roost_check::{Call, Class};
 use roost_client::Client;
 
 use super::caller::Caller;
+use super::schedule::{busiest_second, draw_ahead};
 use crate::analysis::Analysis;
 use crate::faults::SlowLinks;
 use crate::job::{Job, Object, Sample};
@@ -44,4 +45,20 @@ async fn a_request_that_was_never_sent_does_not_count_as_unanswered() {
     assert!(figures.unanswered == 0, "the cluster is blamed for it");
     assert_eq!((figures.requests, figures.unsent), (2, 1));
     assert_eq!(figures.requests_under_10_ms_share, 0.5, "it still counts as late");
+}
+
+#[test]
+fn a_generator_for_some_sites_draws_their_requests_beforehand_and_knows_their_rush() {
+    let world = || {
+        let register = Object::new(Class::Register, 'r', 1, 0);
+        let arrivals = [(-0.5, 1), (0.1, 0), (0.2, 1), (0.3, 0), (0.9, 1), (1.0, 1)];
+        arrivals.into_iter().map(move |(at, site)| (at, Job::new(site, register, Call::Get)))
+    };
+    let drawn = draw_ahead(&mut world(), &[None, Some(0)]);
+    assert_eq!(Vec::from_iter(drawn.iter().map(|it| it.0)), [-0.5, 0.2, 0.9, 1.0]);
+    assert_eq!(busiest_second(&drawn), 2);
+
+    let mut all = world();
+    assert!(draw_ahead(&mut all, &[Some(0), Some(1)]).is_empty());
+    assert_eq!(all.count(), 6, "a generator on its own draws as it sends");
 }

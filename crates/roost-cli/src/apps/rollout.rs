@@ -64,7 +64,7 @@ fn lacks_of(subject: &str, release: &Description, app: &TenantApp) -> Option<Str
     (!missing.is_empty()).then(|| {
         format!(
             "{subject} lacks what other releases have: {}. Work for those, and calls that could lose \
-             such a member, wait for a release that has them. `roost retire` lets a member or an argument go.",
+             such a property, wait for a release that has them. `roost retire` lets a property or an argument go.",
             missing.join(", ")
         )
     })

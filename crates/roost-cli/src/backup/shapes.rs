@@ -22,7 +22,7 @@ pub async fn admit(
     for name in retired {
         ensure!(
             shapes.retire(name),
-            "the file has no field, member, method or effect named {name:?}"
+            "the file has no field, property, method or effect named {name:?}"
         );
     }
     spare_hidden_members(remote, &mut shapes, retired).await?;

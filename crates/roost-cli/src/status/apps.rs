@@ -19,7 +19,7 @@ pub fn troubles(remote: &Remote, survey: &Survey) -> Vec<String> {
             remote.names(&nodes)
         ),
         AppTrouble::LacksMembers(members) => format!(
-            "The release that `{tenant}` runs lacks {}, so calls that could lose such a member wait. Deploy a \
+            "The release that `{tenant}` runs lacks {}, so calls that could lose such a property wait. Deploy a \
              release that has it, or `roost retire --tenant {tenant}` what is gone for good.",
             members.join(", ")
         ),

@@ -144,7 +144,7 @@ impl StoppedNode {
             let paths = members::unretired_members(config, &node, app);
             let mut lines = Vec::from_iter(paths.iter().map(|path| {
                 format!(
-                    "Rows or work hold a member that this build lacks, and will wait. If it is gone \
+                    "Rows or work hold a property that this build lacks, and will wait. If it is gone \
                      for good, run `roost retire '{}'` after the start.",
                     output::printable(path)
                 )

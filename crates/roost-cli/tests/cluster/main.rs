@@ -10,6 +10,7 @@ mod bench;
 mod checkout;
 mod confinements;
 mod continuous;
+mod dashboard;
 mod dev;
 mod disks;
 mod drain_call;

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use roost_objects::NodeShared;
 use roost_raft::{RunnerId, Shards};
 use roost_types::Context;
+use roost_types::collections::take_batch;
 use roost_types::time::CopyMark;
 use roost_types::wire::objects::EntryStamp;
 
@@ -101,8 +102,7 @@ impl Ports {
             return None;
         }
         let Port { mail, clock, .. } = &mut self.ports[to.0];
-        let room = mail.len();
-        let mail = std::mem::replace(mail, Vec::with_capacity(room));
+        let mail = take_batch(mail);
         Some(Parcel { view: cx.view(clock), raft: shards.take_parcel(cx.now.instant, to), mail })
     }
 

@@ -7,6 +7,7 @@ use roost_api::runtime::DeployNumber;
 use roost_raft::Shards;
 use roost_types::Context;
 use roost_types::bugs::Bug;
+use roost_types::collections::take_batch;
 use roost_types::ids::NodeId;
 use roost_types::time::{CopyMark, Instant, earliest};
 
@@ -104,7 +105,7 @@ impl KeeperPort {
         self.leads.clone_from(&shards.leads);
         (self.made_at, self.known_deploy) = (cx.now.instant, cx.known_deploy.get());
         (self.due_at, self.mail_bytes) = (None, 0);
-        let mail = std::mem::take(&mut self.mail);
+        let mail = take_batch(&mut self.mail);
         KeeperJob { keeper, now: cx.now, view, shards, unresponsive, mail }
     }
 

@@ -1,4 +1,4 @@
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::*;
 

@@ -1,6 +1,7 @@
 //! The changes that a node proposes by itself: what its build stores, that it is ready for
 //! service, and what round trips it has measured.
 
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::{NodeReport, ledger};
 use crate::control::Control;
 use crate::control::backup_progress::wait_for_first_bases;
+use crate::tcp_info::tcp_info;
 
 const MEASURING_PERIOD: Duration = Duration::from_mins(10);
 /// The least of several samples, spread over time, ignores a link that is briefly slow.
@@ -204,12 +206,15 @@ async fn corrections(config: &ClusterConfig, from: SiteId) -> Vec<(SiteId, u32)>
     news.map(|(site, rtt)| (site, rtt.as_micros() as u32)).collect()
 }
 
-/// Opening a connection takes one round trip, whatever the peer's process is busy with. It goes to
-/// the client port, since on the other a connection that says nothing counts as an intruder.
+/// The kernel times a connection's handshake, whatever either process is busy with. It goes to the
+/// client port, since on the other a connection that says nothing counts as an intruder.
 async fn sample(config: &ClusterConfig, site: SiteId) -> Option<Duration> {
     let addresses = config.addresses_of(*config.map.site(site).nodes.first()?);
     let found = roost_dns::SERVERS.resolve(addresses.client()).await.ok()?;
-    Some(timeout(SAMPLE_TIMEOUT, roost_dns::dial(found)).await.ok()?.ok()?.round_trip)
+    let dialled = timeout(SAMPLE_TIMEOUT, roost_dns::dial(found)).await.ok()?.ok()?;
+    let micros = tcp_info(dialled.socket.as_raw_fd())?.tcpi_rtt;
+    // A handshake that was sent twice may not have been timed.
+    (micros > 0).then(|| Duration::from_micros(micros.into()))
 }
 
 /// Every node keeps every change, so noise must not make one.

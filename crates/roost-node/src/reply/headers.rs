@@ -184,7 +184,7 @@ impl Headers {
         self.add(name, value);
     }
 
-    /// For a value that never repeats. In HTTP/2's table it would only push out those that do.
+    /// For a value that seldom repeats. In HTTP/2's table it would only push out those that do.
     pub fn set_changing(&mut self, name: Name, value: impl AsRef<[u8]>) {
         self.remove(name);
         self.push(Header { is_unindexed: true, ..Header::known(name, value.as_ref()) });

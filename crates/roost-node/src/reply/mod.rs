@@ -262,7 +262,7 @@ impl From<request::Problem> for Problem {
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
             OldBuild => {
                 let detail =
-                    "the owner's build lacks the class, method, member or schema that this needs";
+                    "the owner's build lacks the class, method, property or schema that this needs";
                 Self::new(503, "old_build", detail)
             }
             request::Problem::CallbackDropped => {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roost_core::owner::{EFFECT_BACKLOG, EFFECTS_AT_ONCE};
 use roost_sdk::serde_json::json;
@@ -93,7 +93,16 @@ async fn a_node_whose_backlog_is_full_says_so_and_refuses_only_requests_that_add
         client.send("POST", &format!("/v1/objects/till/{id}@a/start"), start).await
     };
     assert_eq!(client.metric("roost_effects_overloaded").await, 0.0);
-    eventually("a start is refused", async || start("busy", 4096).await.status == 429).await;
+    eventually("a start is refused beside a full backlog", async || {
+        let began = Instant::now();
+        let is_refused = start("busy", 4096).await.status == 429;
+        // A starved node also sheds a start that has waited, whatever its backlog.
+        let may_be_shed = began.elapsed() >= Duration::from_millis(100);
+        let is_full = client.metric("roost_effects_waiting").await >= EFFECT_BACKLOG as f64;
+        assert!(!is_refused || is_full || may_be_shed, "it was refused too soon");
+        is_refused && is_full
+    })
+    .await;
 
     assert_eq!(start("other", 1).await.refusal(), (429, "overloaded"));
     assert_eq!(client.add("bystander@a", 1).await, 1);

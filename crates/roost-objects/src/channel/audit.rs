@@ -56,8 +56,8 @@ pub struct ChannelAudit {
     clearance: Option<Clearance>,
     /// With the entry that says so.
     witness: Option<(ShardId, LogIndex)>,
-    /// The membership that [`SERVICE_ROW`] was last compared with.
-    service_noted: LogIndex,
+    /// What [`SERVICE_ROW`] was last compared with.
+    service_noted: Option<Service>,
 }
 
 impl ChannelAudit {
@@ -180,18 +180,17 @@ impl ChannelAudit {
     }
 
     fn note_service(&mut self, txn: &mut Txn<'_>) {
-        let (map, membership) = (&txn.cx.map, txn.log().membership_index());
-        if self.service_noted == membership
+        let map = &txn.cx.map;
+        if self.service_noted.as_ref().is_some_and(|it| txn.log().serves_as(it))
             || txn.log().withheld().is_some()
             || !map.wire_8_in_force()
             || map.awaits_enlistment(txn.shard)
         {
             return;
         }
-        self.service_noted = membership;
-        let service = txn.log().service();
-        if last_service(txn).is_none_or(|last| last.differs_from(&service)) {
-            txn.put(&CHANNELS, SERVICE_ROW, &service);
+        let service = self.service_noted.insert(txn.log().service());
+        if last_service(txn).is_none_or(|last| last.differs_from(service)) {
+            txn.put(&CHANNELS, SERVICE_ROW, service);
         }
     }
 

@@ -146,7 +146,7 @@ impl Conversion {
             ConversionStage::Copying(_) => ConversionProgress::Copying(self.rows),
             ConversionStage::Placing => ConversionProgress::Placing(self.rows),
             ConversionStage::Failed(Failure::NoSuchMethod, _) => {
-                ConversionProgress::Failed("a row has a member that this build lacks".into())
+                ConversionProgress::Failed("a row has a property that this build lacks".into())
             }
             ConversionStage::Failed(why, _) => ConversionProgress::Failed(why.to_string()),
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_api::runtime::Failure;
 use roost_storage::RecordSeq;
 use roost_types::codec;
+use roost_types::collections::take_batch;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, ReplyTo, Verdict};
 use roost_types::time::Instant;
@@ -31,10 +32,10 @@ impl OwnerOutputs {
         self.messages.is_empty() && self.unsynced.is_empty() && self.effects.is_empty()
     }
 
-    /// Leaves room for as many again.
     pub fn take(&mut self) -> Self {
-        let messages = Vec::with_capacity(self.messages.len());
-        std::mem::replace(self, Self { messages, stamp: self.stamp, ..Self::default() })
+        let Self { messages, unsynced, effects, stamp } = self;
+        let (unsynced, effects) = (std::mem::take(unsynced), std::mem::take(effects));
+        Self { messages: take_batch(messages), unsynced, effects, stamp: *stamp }
     }
 
     pub fn stamp(&self) -> EntryStamp {

@@ -15,9 +15,11 @@ const LOG_FOLDER: &str = "log";
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const c_void, length: usize, at: i64) -> isize {
     let is_dilated = Thread::with(|thread| thread.keep_pace(Lead::AtInputOrOutput)).is_some();
+    // Finding out stands in for the cost of a write to the log. Any other write is made, and pays its own.
     if is_dilated && is_in_log(fd) {
         return length as isize;
     }
+    Thread::with(Thread::waive);
     let arguments = [fd.into(), bytes as c_long, length as c_long, at];
     // SAFETY: they are the caller's.
     kernel::report(unsafe { kernel::call(libc::SYS_pwrite64, arguments) }) as isize

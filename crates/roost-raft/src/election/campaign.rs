@@ -136,9 +136,11 @@ impl Campaign {
             || member.state.log().membership().has_quorum(bears_lease)
     }
 
-    /// From its start to its last vote.
+    /// From its start to its last vote. No voter is awaited for longer than the cap, so any more
+    /// was the candidate's own delay, as in a pause.
     pub fn time_taken(&self) -> Duration {
-        self.votes.values().map(|vote| vote.at - self.began).max().unwrap_or_default()
+        let took = self.votes.values().map(|vote| vote.at - self.began).max();
+        took.unwrap_or_default().min(BACKER_PATIENCE)
     }
 
     /// Whether all its backers were late, so that the slow one is probably this member.

@@ -81,9 +81,9 @@ impl<'a> Leader<'a> {
         self.member.service()
     }
 
-    /// It changes whenever the [service](Self::service) may have.
-    pub fn membership_index(&self) -> LogIndex {
-        self.member.state.log().membership_index()
+    /// Whether a [service](Self::service) that it gave earlier in this term is surely the one now.
+    pub fn serves_as(&self, service: &Service) -> bool {
+        service.is_under(self.member.state.log().membership())
     }
 
     /// For a service that the shard's own rows tell of.

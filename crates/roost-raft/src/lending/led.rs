@@ -6,6 +6,7 @@ use std::sync::Arc;
 use roost_storage::{RecordSeq, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
+use roost_types::collections::take_batch;
 use roost_types::ids::{NodeId, ShardId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{RaftMessage, SenderInfo};
@@ -134,10 +135,9 @@ impl LedShards {
         for (shard, term, replica) in self.led() {
             summaries.push((shard, term, LeaderSummary::of(now, replica)));
         }
-        let room = self.outbox.len();
         RaftReport {
             summaries,
-            outputs: std::mem::replace(&mut self.outbox, Vec::with_capacity(room)),
+            outputs: take_batch(&mut self.outbox),
             returned: std::mem::take(&mut self.returned),
             synced: self.synced,
             paused_at: self.paused_at,

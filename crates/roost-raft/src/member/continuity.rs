@@ -43,6 +43,11 @@ impl Service {
             || ours.sides().flatten().any(|&it| self.streak_of(it) != other.streak_of(it))
     }
 
+    /// That very one, and not only one with the same members.
+    pub(crate) fn is_under(&self, membership: &Arc<Membership>) -> bool {
+        Arc::ptr_eq(&self.membership, membership)
+    }
+
     fn streak_of(&self, node: NodeId) -> Option<Streak> {
         Some(self.membership.incarnations.get(&node)?.streak())
     }

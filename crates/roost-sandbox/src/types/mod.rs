@@ -238,7 +238,7 @@ impl Type {
             Self::Object { members } => members.iter().try_for_each(|it| it.value.validate()),
             Self::Union { tag, variants } => {
                 variants.iter().flat_map(|it| &it.members).try_for_each(|Member { name, value }| {
-                    ensure!(name.text != tag.text, "`{}` is both a tag and a member", tag.text);
+                    ensure!(name.text != tag.text, "`{}` is both a tag and a property", tag.text);
                     value.validate()
                 })
             }

@@ -164,7 +164,7 @@ async fn a_rollback_names_the_members_for_which_writes_now_wait() {
         assert!(!told.contains("lacks"), "{told}");
     }
     let told = cluster.run(&["rollback"]).await.unwrap();
-    assert!(told.contains("member meter.tag.colour"), "{told}");
+    assert!(told.contains("property meter.tag.colour"), "{told}");
     let status = cluster.run(&["status"]).await.unwrap();
     assert!(status.contains("lacks meter.tag.colour") && !status.contains("healthy"), "{status}");
     cluster.run(&["retire", "meter.tag.colour"]).await.unwrap();

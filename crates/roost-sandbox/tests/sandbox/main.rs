@@ -31,6 +31,7 @@ mod support;
 mod tail;
 mod tenant_limits;
 mod tenants;
+mod traces;
 mod upgrades;
 mod watched_deploys;
 mod watched_members;

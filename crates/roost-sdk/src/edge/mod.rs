@@ -324,7 +324,7 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             if let Some(path) = seen.dropped {
                 guard.bar(Gaps::failure_at(path));
             } else if result.ends_with(PARTIAL_MARK) {
-                guard.bar("a result came from a row with a member that its build lacks");
+                guard.bar("a result came from a row with a property that its build lacks");
             }
             // The owner's build is newer, and the handler would answer its client without the member.
             let in_result = || {

@@ -483,7 +483,7 @@ fn clash(path: &str, was: &Fact, is: &Fact, rule: Rule) -> Option<String> {
             if !names.contains(name) && rule == Rule::ReadsAll =>
         {
             Some(format!(
-                "one build has `{path}.{name}`, and another denies unknown members there, so its \
+                "one build has `{path}.{name}`, and another denies unknown properties there, so its \
                  untagged enum would pass over that variant"
             ))
         }

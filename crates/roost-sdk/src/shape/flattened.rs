@@ -25,7 +25,7 @@ use super::{Grain, Member, OTHER_MEMBERS, Shape, is_long_array, text};
 use crate::lossless::RAW_JSON;
 use crate::ordered::comparable;
 
-pub const ALWAYS_SOME: &str = "has a flattened `Option` of a type that requires no member, so `None` would be \
+pub const ALWAYS_SOME: &str = "has a flattened `Option` of a type that requires no property, so `None` would be \
     read as `Some`: flatten that type itself, which reads the same rows";
 
 /// Puts the text of one part into a value of the whole type.

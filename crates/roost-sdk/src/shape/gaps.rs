@@ -86,7 +86,7 @@ impl Gaps {
     /// What other builds can run and this one cannot, such as `class hall` or `schema 2 of cart`.
     pub fn missing(&self) -> Vec<String> {
         let mut unrecorded =
-            Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));
+            Vec::from_iter(self.unrecorded().iter().map(|it| format!("property {it}")));
         unrecorded.retain(|it| !self.missing.contains(it));
         [&self.missing[..], &unrecorded].concat()
     }
@@ -98,7 +98,7 @@ impl Gaps {
 
     /// The paths of those that are members, for which writes may wait.
     pub fn missing_members(&self) -> Vec<String> {
-        self.missing().iter().filter_map(|it| Some(it.strip_prefix("member ")?.into())).collect()
+        self.missing().iter().filter_map(|it| Some(it.strip_prefix("property ")?.into())).collect()
     }
 
     /// Whether the newest build might read arguments that this one cannot. To refuse them would be
@@ -119,7 +119,7 @@ impl Gaps {
 
     /// What work fails with when it meets the member. It is then kept as `unsupported`.
     pub(crate) fn failure_at(path: &str) -> Failure {
-        Failure::BadArguments(format!("this build lacks the member `{path}`"))
+        Failure::BadArguments(format!("this build lacks the property `{path}`"))
     }
 
     /// Whether the newest build takes any input that this one may not.

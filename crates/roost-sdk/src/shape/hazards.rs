@@ -24,7 +24,7 @@ impl Hazard {
                  `Json`, or run `roost retire {path}` first"
             ),
             Self::TakesFromCatchAll => format!(
-                "`{path}` no longer denies unknown members, so it would take the values of a later \
+                "`{path}` no longer denies unknown properties, so it would take the values of a later \
                  variant and drop theirs: keep `deny_unknown_fields`, or run `roost retire {path}` first"
             ),
             Self::ReadsNoneAsSome => return None,

@@ -374,7 +374,7 @@ impl ShapeRecord {
             gaps.migrated_classes.extend((ours.schema > 1).then(|| name.clone()));
         }
         let members = BTreeSet::from_iter(members.iter().map(|(_, lack)| &lack.path));
-        gaps.missing.extend(members.into_iter().map(|path| format!("member {path}")));
+        gaps.missing.extend(members.into_iter().map(|path| format!("property {path}")));
         let routes = self.routes.difference(&build.manifest.routes);
         gaps.missing.extend(routes.map(|it| format!("route {it}")));
         self.add_unseen(build, &mut gaps);

@@ -91,7 +91,7 @@ impl Cluster {
         let gaps = self.record.gaps_of(&build.description());
         match invoke(build, &Arc::new(gaps), ROWS, method, args) {
             Ok(_) => true,
-            Err(Failure::BadArguments(why)) if why.contains("lacks the member") => false,
+            Err(Failure::BadArguments(why)) if why.contains("lacks the property") => false,
             Err(other) => panic!("{other}"),
         }
     }
@@ -278,7 +278,7 @@ fn read_after(builds: &[App], retired: &[&'static str], row: &'static str) -> Op
     builds.iter().for_each(|it| record.recall(&it.manifest(), &retired.iter().copied().collect()));
     let gaps = record.gaps_of(&last.description());
     let read = invoke(last, &Arc::new(gaps), &[("order\0", row)], "order", "{}");
-    read.inspect_err(|why| assert!(why.to_string().contains("lacks the member"), "{why}")).ok()
+    read.inspect_err(|why| assert!(why.to_string().contains("lacks the property"), "{why}")).ok()
 }
 
 #[test]

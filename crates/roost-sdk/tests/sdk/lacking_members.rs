@@ -181,7 +181,7 @@ fn a_member_is_not_lost_in_the_reply_to_an_ask() {
     let world = rolled_back([old::app, new::app], &ticket("ann", Some("scanned")));
     world.call("b", old::Shelf::CALL.fetch("a")).unwrap();
     let errors = Vec::from_iter(world.failed().into_iter().map(|work| work.error));
-    assert_eq!(errors, ["this build lacks the member `shelf.things.comment.note`"]);
+    assert_eq!(errors, ["this build lacks the property `shelf.things.comment.note`"]);
     world.deploy(new::app());
     assert_eq!(world.call("b", new::Shelf::CALL.get()), Ok(ticket("ann", Some("scanned"))));
 }

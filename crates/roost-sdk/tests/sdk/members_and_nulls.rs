@@ -131,7 +131,7 @@ fn work_keeps_a_new_member_in_a_map_of_any_size() {
 /// Retires what the error of the one piece of kept work names, as an operator would.
 fn retire_as_the_error_says(world: &World) {
     let [kept] = &world.failed()[..] else { panic!("one piece of work should be kept") };
-    let (_, rest) = kept.error.split_once("lacks the member `").unwrap();
+    let (_, rest) = kept.error.split_once("lacks the property `").unwrap();
     world.retire(rest.split_once('`').unwrap().0);
 }
 

@@ -141,7 +141,7 @@ fn a_retired_member_of_an_argument_is_guarded_when_it_comes_back() {
     world.call("h", bare::Hall::CALL.lend(1, &json!([sold(Some(1))]).to_string())).unwrap();
     world.deploy(bare::app());
     world.advance(HOUR);
-    assert_eq!(world.failed()[0].error, "this build lacks the member `hall.store().seats.note`");
+    assert_eq!(world.failed()[0].error, "this build lacks the property `hall.store().seats.note`");
 }
 
 #[test]

@@ -332,7 +332,7 @@ fn retire_all(world: &World, builds: &[Build; 3], rng: &mut Rng) -> usize {
     for retired in 0..200 {
         while (builds[0].ship)(world) {}
         let Some(work) = world.failed().pop() else { return retired };
-        match work.error.strip_prefix("this build lacks the member `") {
+        match work.error.strip_prefix("this build lacks the property `") {
             Some(path) => world.retire(path.trim_end_matches('`')),
             // A strict type cannot read such work at all.
             None if work.error.contains("unknown field") => world.discard(&work),

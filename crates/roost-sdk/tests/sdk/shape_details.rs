@@ -302,5 +302,5 @@ fn an_import_retires_nothing_that_the_importing_cluster_uses() {
     }
     assert!(source.retire("hall.seats.note"));
     target.import(&source).unwrap();
-    assert_eq!(target.gaps_of(&first.description()).missing(), ["member hall.seats.note"]);
+    assert_eq!(target.gaps_of(&first.description()).missing(), ["property hall.seats.note"]);
 }

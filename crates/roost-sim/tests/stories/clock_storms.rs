@@ -1,6 +1,6 @@
 //! What random runs found among many steps of the clocks, told step by step.
 
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, SiteId};
 use roost_sim::{Ask, Call, ms, secs};
 
 use crate::timed_shop::{DAY_MS, HOUR_MS, Shop};
@@ -104,4 +104,23 @@ fn a_far_gateway_knows_of_a_new_era_before_its_first_write() {
     sim.restart(owner);
     let answer = sim.wait_for(write).unwrap().answer;
     assert!(answer.is_ok(), "{answer:?}");
+}
+
+/// Seed 4010066 of b0f5fb7a. The new node's shards have three right clocks, but only it goes by them.
+#[test]
+fn the_clock_of_a_node_that_is_joining_does_not_bear_out_an_order() {
+    let mut shop = Shop::open();
+    shop.sim.add_node(SiteId(0));
+    shop.sim.run_for(secs(5));
+    shop.step_first_clocks(3, HOUR_MS);
+    shop.sim.nodes().for_each(|id| shop.sim.restart(id));
+    shop.sim.run_for(secs(5));
+    shop.sim.accept_true_time();
+    shop.sim.run_for(secs(1));
+    assert!(shop.sim.waits_for_time());
+
+    // Its operator must mend a clock.
+    shop.sim.wait_until_healthy();
+    shop.assert_errors_within(-5..=5);
+    shop.assert_nothing_is_lost();
 }

@@ -94,6 +94,47 @@ fn a_spare_does_not_take_the_time_of_a_shard_that_is_ahead_home() {
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
+/// The disks hang as a node of the first metro begins to copy a shard of the second, so it stays a
+/// learner. Then the second metro accepts a false jump.
+fn hall_beside_a_learner_of_a_shard_that_jumps() -> (Sim, ObjectKey, NodeId) {
+    let (mut sim, hall) = hall_with_a_hold(&[5, 5]);
+    sim.crash(NodeId(9));
+    let learner = |sim: &Sim| {
+        let learns = |id| sim.statuses(id).iter().any(|it| it.voters.concat().contains(&NodeId(9)));
+        sim.nodes().take(5).find(|&id| learns(id))
+    };
+    sim.run_for(secs(5));
+    assert!(sim.run_until(secs(20), |sim| learner(sim).is_some()));
+    sim.nodes().for_each(|id| sim.hang_disk(id));
+    sim.run_for(ms(500));
+    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
+    sim.run_for(ms(500));
+    sim.nodes().skip(5).for_each(|id| sim.accept_time_at(id));
+    let learner = learner(&sim).expect("it still has its copy");
+    assert!(!sim.statuses(learner).iter().any(|it| {
+        let voters = it.voters.concat();
+        voters.contains(&learner) && voters.iter().any(|it| it.0 >= 5)
+    }));
+    (sim, hall, learner)
+}
+
+/// Seed 5003968 of a0b02448.
+#[test]
+fn a_learner_does_not_follow_a_jump_that_its_new_shard_accepts() {
+    for reboots in [false, true] {
+        let (mut sim, hall, learner) = hall_beside_a_learner_of_a_shard_that_jumps();
+        if reboots {
+            sim.revive(learner);
+            sim.run_for(ms(20));
+            sim.restart(learner);
+        }
+        sim.run_for(secs(1));
+        sim.nodes().take(9).for_each(|id| sim.revive(id));
+        sim.run_for(secs(10));
+        assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
+    }
+}
+
 #[test]
 fn a_node_that_a_metro_ahead_wanted_as_a_spare_does_not_take_its_time_at_a_restart() {
     let (mut sim, hall) = two_metros_that_are_hours_apart();
@@ -137,6 +178,29 @@ fn an_order_gives_the_true_time_to_a_metro_that_rebooted_with_logs_that_are_ahea
         assert!(sim.core(id).unwrap().context().clock.skew_ms().abs() <= 125);
     }
     assert_eq!(chart(&mut sim, &hall), "h.");
+}
+
+/// The nodes see what they see in the last story. But here the logs are right, and the other metro and
+/// every wall clock are late, so going back to their time would undo a true order.
+#[test]
+fn a_metro_that_alone_had_the_true_time_does_not_go_back_with_its_clocks_at_a_reboot() {
+    let (mut sim, _) = hall_with_a_hold(&[5, 5]);
+    let far = Vec::from_iter(sim.nodes().skip(5));
+    sim.set_time(-JUMP_MS);
+    sim.run_for(secs(3));
+    sim.nodes().for_each(|id| sim.step_clock(id, 0));
+    sim.run_for(secs(1));
+    far.iter().for_each(|&id| sim.order_time(id, 0));
+    sim.run_for(secs(5));
+
+    sim.nodes().for_each(|id| sim.step_clock(id, -JUMP_MS));
+    far.iter().for_each(|&id| sim.restart(id));
+    sim.run_for(secs(15));
+    for id in far {
+        let clock = &sim.core(id).unwrap().context().clock;
+        assert!(clock.awaits_order());
+        assert!(sim.true_time().since(clock.now().wall) < secs(10), "node {id} went back");
+    }
 }
 
 /// No node can tell this from a long outage beside a metro that is right.

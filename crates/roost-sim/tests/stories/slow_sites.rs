@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_sim::{Seed, Sim, metros, ms, secs};
+use roost_sim::{Cue, Seed, Sim, metros, ms, secs};
 
 use crate::known_bugs::setup::{nodes_in, register_in, status_at, takes_a_write_within};
 
@@ -47,6 +47,23 @@ fn shards_recover_beside_a_site_whose_round_trips_take_seconds() {
 fn known_bug_shards_recover_beside_a_site_whose_round_trips_take_five_seconds() {
     let recovers = recovers_from_a_power_cut_with_one_site_at(secs(5), secs(30));
     assert!(recovers, "KNOWN BUG: each member's answer is awaited for 4 s at most");
+}
+
+/// Seed 5007686, at about e61c7ee0. The votes wait in its sockets, so its voters only seem slow.
+#[test]
+fn a_candidate_that_was_paused_waits_no_longer_for_a_voter_that_is_lost_meanwhile() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    sim.restart_all();
+    let stands = Cue::Candidacy.comes(&sim);
+    assert!(sim.run_until(secs(5), stands));
+    let candidate = sim.last_stepped();
+    sim.pause(candidate);
+    sim.run_for(secs(60));
+    let lost = sim.others(&[candidate])[0];
+    sim.crash(lost);
+    sim.declare_lost(lost);
+    sim.resume(candidate);
+    sim.finish();
 }
 
 #[test]

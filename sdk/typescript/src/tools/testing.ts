@@ -201,7 +201,7 @@ export class World<A extends App> {
     return this.#send("delete", { class: name, id });
   }
 
-  /** Lets later code leave out a class, a field or a member, as `roost retire` does. */
+  /** Lets later code leave out a class, a field or a property, as `roost retire` does. */
   retire(path: string): Promise<void> {
     return this.#send("retire", { path });
   }

@@ -150,7 +150,7 @@ async fn what_only_another_build_has_is_retryable_until_it_is_retired() {
         "class door",
         "method scan_all of hall",
         "method tickets of hall",
-        "member hall.tickets.scanned",
+        "property hall.tickets.scanned",
         "route GET /doors/{door}"
     ]);
     assert_eq!(cluster.status().await["healthy"], false);

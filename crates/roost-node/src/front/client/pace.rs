@@ -11,6 +11,7 @@ use std::time::Duration;
 use roost_core::time::Instant;
 
 use crate::clock;
+use crate::tcp_info::tcp_info;
 
 const STEP_BYTES: u64 = 16 << 10;
 pub const TIME_PER_STEP: Duration = Duration::from_secs(1);
@@ -53,18 +54,5 @@ impl Pace {
             let stalls = Instant(self.stalls.load(Relaxed)).max(when) + earned;
             self.stalls.fetch_max(stalls.min(when + MAX_EARNED).0, Relaxed);
         }
-    }
-}
-
-#[expect(unsafe_code, reason = "neither socket2 nor rustix reads `TCP_INFO`")]
-fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
-    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: The struct has only integers, and the kernel writes at most `size` bytes of it. If the
-    // number is another file's by now, the call changes nothing there.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let place = (&raw mut info).cast();
-        let status = libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, place, &raw mut size);
-        (status == 0).then_some(info)
     }
 }

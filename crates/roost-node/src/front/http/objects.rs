@@ -285,7 +285,8 @@ fn reply(node: &Front, ended: Ended) -> Response {
     let map = &node.folder().glance().map;
     let owner = owner.map(|site| &map.site(site).name);
     if let Some(owner) = owner.filter(|name| is_valid_value(name.as_bytes())) {
-        reply.headers.add(Name::Owner, owner);
+        // A server's connection hears of hundreds of owners, and HTTP/2 would search them all each time.
+        reply.headers.set_changing(Name::Owner, owner);
     }
     reply.headers.set_changing(Name::ServerTiming, timing);
     reply

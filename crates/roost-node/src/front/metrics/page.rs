@@ -24,8 +24,7 @@ impl Page {
         self.add(name, help, ConstGauge::new(value));
     }
 
-    /// One series for each set of labels, such as `[("kind", "write")]`. Values of labels are not
-    /// escaped, so they must not be a user's text.
+    /// One series for each set of labels, such as `[("kind", "write")]`. The library escapes the values.
     pub fn family<L, M>(&mut self, name: &str, help: &str, series: impl IntoIterator<Item = (L, M)>)
     where
         L: EncodeLabelSet + Debug + Send + Sync + 'static,
@@ -82,5 +81,12 @@ mod tests {
                         # TYPE sales_total counter\n\
                         sales_total{hall=\"a\"} 3\n";
         assert_eq!(page.into_text(), expected);
+    }
+
+    #[test]
+    fn no_text_ends_its_label_or_its_line() {
+        let (mut page, hall) = (Page::default(), "a\\\"} 1\nup");
+        page.family("seats", "Seats.", [([("hall", hall)], ConstGauge::new(3))]);
+        assert_eq!(page.into_text().lines().last(), Some(r#"seats{hall="a\\\"} 1\nup"} 3"#));
     }
 }

@@ -5,6 +5,7 @@
 
 use futures_util::TryFutureExt;
 use roost_config::MAX_CLIENT_THREADS;
+use roost_core::collections::take_batch;
 use roost_core::request::{Outcome, Problem, Response};
 use tokio::sync::oneshot;
 
@@ -43,7 +44,7 @@ impl Answers {
 
     pub fn deliver(&mut self, threads: &ClientThreads) {
         for (thread, answers) in self.0.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
-            let answers = std::mem::replace(answers, Vec::with_capacity(answers.len()));
+            let answers = take_batch(answers);
             threads.spawn_on(thread, async move {
                 answers.into_iter().for_each(|(asker, response)| asker.answer(response));
             });

@@ -1,6 +1,7 @@
 //! Faults that stop more than they must, or for longer.
 
 use roost_core::cluster::Slot;
+use roost_core::ids::NodeId;
 use roost_core::request::{ObjectPage, PageNumber};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
@@ -8,6 +9,7 @@ use super::setup::{
     cluster, crash_all_in, id_registered_in, nodes_in, register_in, takes_a_write_within,
 };
 use crate::foreign_times::metro_reboots_with_logs_that_are_hours_ahead;
+use crate::timed_shop::{DAY_MS, Shop};
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
@@ -139,4 +141,23 @@ fn known_bug_a_metro_whose_logs_are_ahead_takes_the_true_time_from_another_after
     sim.run_for(secs(15));
     assert!(!sim.waits_for_time(), "KNOWN BUG: keepers that are behind its logs count as paused");
     sim.health().unwrap();
+}
+
+/// Seed 5003120 of a0b02448: the same within one shard.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_members_that_reboot_with_an_accepted_jump_serve_beside_two_that_missed_it() {
+    let mut shop = Shop::open();
+    let ordered = [NodeId(2), NodeId(3), NodeId(4)];
+    shop.step_first_clocks(5, DAY_MS);
+    shop.sim.run_for(secs(1));
+    shop.sim.isolate(&ordered);
+    ordered.into_iter().for_each(|id| shop.sim.accept_time_at(id));
+    shop.sim.run_for(ms(100));
+    ordered.into_iter().for_each(|id| shop.sim.crash(id));
+    shop.step_first_clocks(5, 0);
+    shop.sim.heal();
+    shop.sim.run_for(secs(15));
+    assert!(!shop.sim.waits_for_time(), "KNOWN BUG: the two that ran on count as paused");
+    shop.assert_nothing_is_lost();
 }

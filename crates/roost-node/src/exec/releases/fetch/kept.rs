@@ -15,7 +15,8 @@ const KEPT_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Clone, PartialEq)]
 pub struct Origin {
-    pub tenant: String,
+    /// `None` for the operator.
+    pub tenant: Option<String>,
     pub is_secure: bool,
     /// Its name and port.
     pub server: String,
@@ -99,7 +100,7 @@ mod tests {
     use super::*;
 
     fn bank() -> Origin {
-        Origin { tenant: "acme".into(), is_secure: true, server: "bank.test:443".into() }
+        Origin { tenant: Some("acme".into()), is_secure: true, server: "bank.test:443".into() }
     }
 
     fn address(last: u8) -> SocketAddr {
@@ -111,7 +112,7 @@ mod tests {
         let (kept, (connection, _server)) = (Kept::new(9), used_once(address(1)).await);
         kept.keep(bank(), connection);
         for other in [
-            Origin { tenant: "bolt".into(), ..bank() },
+            Origin { tenant: Some("bolt".into()), ..bank() },
             Origin { is_secure: false, ..bank() },
             Origin { server: "shop.test:443".into(), ..bank() },
         ] {

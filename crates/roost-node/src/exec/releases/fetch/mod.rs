@@ -7,6 +7,8 @@
 
 mod connection;
 mod kept;
+#[cfg(feature = "typescript")]
+mod traced;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -84,6 +86,19 @@ impl GuardedFetch {
     }
 
     pub async fn send(self, tenant: String, request: Request<Bytes>) -> Result<Response<Bytes>> {
+        self.send_for(Some(tenant), request).await
+    }
+
+    /// To a URL of the operator's own, which may be anywhere.
+    pub async fn send_for_operator(self, request: Request<Bytes>) -> Result<Response<Bytes>> {
+        self.send_for(None, request).await
+    }
+
+    async fn send_for(
+        self,
+        tenant: Option<String>,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>> {
         let (mut head, body) = request.into_parts();
         let url = std::mem::take(&mut head.uri);
         let is_secure = match url.scheme_str() {
@@ -107,7 +122,9 @@ impl GuardedFetch {
 
         let origin = Origin { tenant, is_secure, server: roost_dns::host_and_port(&url) };
         let addresses = roost_dns::SERVERS.resolve(&origin.server).await?;
-        self.guard_of(&origin.tenant).check(authority.host(), &addresses)?;
+        if let Some(tenant) = &origin.tenant {
+            self.guard_of(tenant).check(authority.host(), &addresses)?;
+        }
         loop {
             let (is_new, mut connection) = match self.kept.take(&origin, &addresses) {
                 Some(kept) => (false, kept),
@@ -140,13 +157,16 @@ impl roost_sandbox::Fetch for GuardedFetch {
     /// Two tenants may run one loaded release, so this goes by whose handler is running.
     fn fetch(
         &self,
-        request: Request<Bytes>,
+        mut request: Request<Bytes>,
     ) -> futures_util::future::BoxFuture<'static, Result<Response<Bytes>, roost_sdk::EffectError>>
     {
         let (fetcher, tenant) =
             (self.clone(), super::running::RUNNING_FOR.try_with(|it| it.name.clone()));
+        let span = traced::begin(&mut request);
         Box::pin(async {
-            fetcher.send(tenant?, request).await.map_err(|why| format!("{why:#}").into())
+            let answer = fetcher.send(tenant?, request).await;
+            span.into_iter().for_each(|span| traced::end(span, &answer));
+            answer.map_err(|why| format!("{why:#}").into())
         })
     }
 }

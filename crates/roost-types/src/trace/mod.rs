@@ -1,7 +1,9 @@
 //! A client's own name for a request, by which an operator finds it in the logs of any node.
 //!
 //! It follows the request to its turn, and from there to every timer, message and effect that it
-//! causes. Nothing is ever decided by it. A request that has none pays one byte on the wire.
+//! causes. It decides only whether spans are recorded. A request that has none pays one byte on the wire.
+
+mod parent;
 
 use std::fmt;
 
@@ -10,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
 use tracing::Span;
 
+pub use self::parent::{Recorded, TraceParent};
 use crate::codec::{self, DecodeError};
 
 /// A `traceparent` takes 55.
