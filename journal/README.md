@@ -57,8 +57,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [many-watchers](many-watchers.md) | Watchers are woken in slices, and share one copy of each update |
 | [crowds-that-watch](crowds-that-watch.md) | Read sets, a thread for watches, differences, resting copies and a beat for crowds |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
-| [spans](spans.md) | OpenTelemetry spans, and what they cost a request that is not sampled |
-| [method-metrics](method-metrics.md) | Rates, errors and times for each method, and the dashboard |
+| [spans](spans.md) | Not in the product: OpenTelemetry spans, and what they cost a request that is not sampled |
+| [method-metrics](method-metrics.md) | Not in the product: rates, errors and times for each method, and a dashboard |
 | **The node** | |
 | [priorities](priorities.md) | Ranks at the door, what a refusal costs, and the longer rounds that were taken back |
 | [one-flow-control](one-flow-control.md) | Four mechanisms fold into the window, and why the shard sends no number |
@@ -151,10 +151,9 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [surge-drill](surge-drill.md) | Three times the capacity with a site lost: every run, and the clients for which it still fails |
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
-| [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes. [Its changes to the outside checker](patches/outside-checker.patch) |
+| [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes |
 | [the-last-check](the-last-check.md) | What a model found when it judged clients' records on this release, and what it left out |
 | [the-finds-again](the-finds-again.md) | How 268 scripts of earlier model testers stand on this release |
-| [trying-the-fleet](trying-the-fleet.md) | What a model that read only the manual found in the change feed, traces and metrics |
 | [trying-placement-and-copies](trying-placement-and-copies.md) | What a model found in joined reads, copies, restarts with no audit and rolling upgrades |
 | [trying-the-six-rules](trying-the-six-rules.md) | What models that wrote none of the rules found on real processes |
 | [trying-the-new-features](trying-the-new-features.md) | What a model found in the feed, long migrations, watches, sign-in, `roost each` and schedules |

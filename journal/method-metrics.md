@@ -1,5 +1,7 @@
 # Rates, errors and times for each method
 
+**This is not in the product.** It was a feature, and 0.6.0 has only fixes. Its code is in commit 6d3284c9.
+
 **Problem.** A gateway had one histogram for all its writes. A model who ran a sale as a new user could not tell which method was slow or failing.
 
 | Option | Against it |

@@ -1,5 +1,7 @@
 # Spans, with no new format
 
+**This is not in the product.** It was a feature, and 0.6.0 has only fixes. Its code is in commit 6d3284c9.
+
 **Problem.** A [trace id](trace-ids.md) reached the logs only of what was slow or failed. A model who bought a seat as a new user found nothing of it, and the payment server got no `traceparent`.
 
 ## Who is a span's parent?

@@ -5,7 +5,7 @@ A model that wrote none of Roost judged what clients sent and got against the gu
 
 ## What was run
 
-The [outside checker](patches/outside-checker.patch) ran on fresh seeds. Most scenarios had 45 s of faults, where `all.sh` gives 90, and many had fewer sessions.
+The outside checker ran on fresh seeds. Most scenarios had 45 s of faults, where `all.sh` gives 90, and many had fewer sessions.
 
 | Build | Runs | Calls | Kills (with a power cut) | Pauses | Partitions | Bad disks |
 |---|---|---|---|---|---|---|

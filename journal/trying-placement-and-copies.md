@@ -5,7 +5,7 @@ A model that wrote none of it tried the changes from adbfe750 to dc15e7ef on rea
 
 ## What was run
 
-The [outside checker](patches/outside-checker.patch) recorded 1,066,320 calls in 31 runs, beside 209 kills (61 with a power cut), 181 pauses, 105 partitions and 79 bad disks.
+The outside checker recorded 1,066,320 calls in 31 runs, beside 209 kills (61 with a power cut), 181 pauses, 105 partitions and 79 bad disks.
 408,477 of the calls, in 9 runs, were on dc15e7ef. The rest were on 258cc2fb, which lacks the restart with no audit, the quicker moves and the cheaper runs.
 On 258cc2fb the checker caught all its forgeries, and syncs that lie still failed it. The 49 forgeries of the main load were caught on dc15e7ef too. Its search for a linearization was a new one in Python, in place of Porcupine, and never gave up.
 

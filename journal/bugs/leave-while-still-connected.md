@@ -2,7 +2,7 @@
 
 **Open.** It gives a wrong answer, and has no test yet.
 
-**Who found it.** The check `stayed` of the [outside checker](../patches/outside-checker.patch), in one of five runs on 329922e4. The command was `run.py chaos --world split --works --sessions 12 --lend --power --spans moody --seconds 45`, and its seed was 791733.
+**Who found it.** The check `stayed` of the outside checker, in one of five runs on 329922e4. The command was `run.py chaos --world split --works --sessions 12 --lend --power --spans moody --seconds 45`, and its seed was 791733.
 
 | Seconds | One object, and one attendee |
 |---|---|

@@ -148,7 +148,7 @@ enum Command {
     Key(Targeted<security::keys::Action>),
     /// List, add or remove tenants, and set their quotas and rights
     Tenant(Targeted<security::tenants::Action>),
-    /// Change a setting, such as cors_origins or trace_collector, on every node, with no restart
+    /// Set cors_origins, trusted_proxies or a tenant's private_hosts for every node, with no restart
     Set(settings::SetArgs),
     /// Show those settings
     Settings(settings::ShowArgs),

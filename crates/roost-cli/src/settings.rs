@@ -29,10 +29,6 @@ enum Name {
     TrustedProxies,
     /// The hosts with private addresses that one tenant's app may call
     PrivateHosts,
-    /// Where spans are sent, such as http://otel.internal:4318/v1/traces
-    TraceCollector,
-    /// Record one in so many requests that have no traceparent, or with 0 none [default: 1000]
-    TraceOneIn,
 }
 
 #[derive(clap::Args)]
@@ -65,13 +61,6 @@ pub async fn set(SetArgs { target, name, values, tenant }: SetArgs) -> Result<()
         Name::PrivateHosts => {
             Setting::PrivateHosts { tenant: tenant.unwrap_or(DEFAULT_TENANT.into()), hosts: values }
         }
-        Name::TraceCollector => Setting::TraceCollector(only(values)?),
-        Name::TraceOneIn => Setting::TraceOneIn(
-            only(values)?
-                .parse()
-                .ok()
-                .context("trace_one_in is a whole number, and 0 records none")?,
-        ),
     };
     setting.check()?;
     let mut remote = Remote::connect_agreed(target).await?;
@@ -79,12 +68,6 @@ pub async fn set(SetArgs { target, name, values, tenant }: SetArgs) -> Result<()
     let heard = remote.tell_every_node().await;
     heard.context("the setting is recorded, but is not in force everywhere; run it again")?;
     output::print(&table(&remote))
-}
-
-/// Empty for `none`.
-fn only(mut values: Vec<String>) -> Result<String> {
-    ensure!(values.len() <= 1, "this setting has one value");
-    Ok(values.pop().unwrap_or_default())
 }
 
 pub async fn show(args: ShowArgs) -> Result<()> {
@@ -108,13 +91,6 @@ fn table(remote: &Remote) -> impl std::fmt::Display {
     };
     add("cors_origins", "-", settings.cors_origins.clone());
     add("trusted_proxies", "-", settings.trusted_proxies.clone().map(Vec::from));
-    let collector = settings.trace_collector.as_ref();
-    add(
-        "trace_collector",
-        "-",
-        collector.map(|it| it.split_whitespace().map(Into::into).collect()),
-    );
-    add("trace_one_in", "-", settings.trace_one_in.map(|it| vec![it.to_string()]));
     for tenant in remote.config.tenants.keys() {
         add("private_hosts", tenant, settings.private_hosts.get(tenant).cloned());
     }

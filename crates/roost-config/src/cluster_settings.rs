@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use http::Uri;
 use http::uri::Authority;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +11,6 @@ use super::{ClusterConfig, Settings, TrustedProxies};
 /// In one list. Every node keeps every list that was ever set, and searches it for each request.
 const MAX_ENTRIES: usize = 256;
 const MAX_ENTRY_BYTES: usize = 300;
-const DEFAULT_TRACE_ONE_IN: u32 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterSettings {
@@ -20,11 +18,6 @@ pub struct ClusterSettings {
     pub trusted_proxies: Option<TrustedProxies>,
     /// By tenant.
     pub private_hosts: BTreeMap<String, Vec<String>>,
-    /// Empty for none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trace_collector: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trace_one_in: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,8 +26,6 @@ pub enum Setting {
     CorsOrigins(Vec<String>),
     TrustedProxies(TrustedProxies),
     PrivateHosts { tenant: String, hosts: Vec<String> },
-    TraceCollector(String),
-    TraceOneIn(u32),
 }
 
 /// The same settings, as one node's file has them.
@@ -71,18 +62,6 @@ impl ClusterSettings {
     pub fn private_hosts<'a>(&'a self, tenant: &str, own: &'a Settings) -> &'a [String] {
         self.private_hosts.get(tenant).unwrap_or(&own.private_hosts)
     }
-
-    /// The URL that spans are sent to, if they are recorded.
-    pub fn trace_collector<'a>(&'a self, own: &'a Settings) -> Option<&'a str> {
-        self.trace_collector
-            .as_deref()
-            .or(own.trace_collector.as_deref())
-            .filter(|it| !it.is_empty())
-    }
-
-    pub fn trace_one_in(&self, own: &Settings) -> u32 {
-        self.trace_one_in.or(own.trace_one_in).unwrap_or(DEFAULT_TRACE_ONE_IN)
-    }
 }
 
 impl ClusterConfig {
@@ -94,8 +73,6 @@ impl ClusterConfig {
                 self.require_tenant_ever(&tenant)?;
                 self.settings.private_hosts.insert(tenant, hosts);
             }
-            Setting::TraceCollector(url) => self.settings.trace_collector = Some(url),
-            Setting::TraceOneIn(requests) => self.settings.trace_one_in = Some(requests),
         }
         Ok(())
     }
@@ -114,8 +91,6 @@ impl Setting {
         let entries = match self {
             Self::CorsOrigins(entries) | Self::PrivateHosts { hosts: entries, .. } => entries,
             Self::TrustedProxies(proxies) => &proxies.clone().into(),
-            Self::TraceCollector(url) => &vec![url.clone()],
-            Self::TraceOneIn(_) => &Vec::new(),
         };
         ensure!(
             entries.len() <= MAX_ENTRIES && entries.iter().all(|it| it.len() <= MAX_ENTRY_BYTES),
@@ -123,8 +98,7 @@ impl Setting {
         );
         match self {
             Self::CorsOrigins(origins) => check_origins(origins),
-            Self::TrustedProxies(_) | Self::TraceOneIn(_) => Ok(()),
-            Self::TraceCollector(url) => check_collector(url),
+            Self::TrustedProxies(_) => Ok(()),
             Self::PrivateHosts { hosts, .. } => hosts.iter().try_for_each(|host| check_host(host)),
         }
     }
@@ -135,21 +109,6 @@ fn check_host(host: &str) -> Result<()> {
         !host.contains(['*', ',']) && host.parse::<Authority>().is_ok_and(|it| it.host() == host),
         "private_hosts has {host:?}, but a host looks like \"bank.internal\", \"10.0.0.7\" or \
          \"[fd00::7]\": with no scheme, port, path or wildcard"
-    );
-    Ok(())
-}
-
-/// The configuration is no secret, so the URL may hold none.
-pub(super) fn check_collector(url: &str) -> Result<()> {
-    let fits = |it: Uri| {
-        matches!(it.scheme_str(), Some("http" | "https"))
-            && it.path() != "/"
-            && it.query().is_none()
-    };
-    ensure!(
-        url.is_empty() || !url.contains('@') && url.parse().is_ok_and(fits),
-        "trace_collector looks like \"http://otel.internal:4318/v1/traces\": a whole URL for OTLP \
-         over HTTP, with no password or query"
     );
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::cluster_settings::{check_collector, check_origins};
+use super::cluster_settings::check_origins;
 use super::proxies::TrustedProxies;
 use super::{Threads, files};
 
@@ -45,14 +45,6 @@ pub struct Settings {
     // speed. List a private service that effects must call. See journal/switches.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub private_hosts: Vec<String>,
-    /// Where spans go, unless the cluster says.
-    // None by default, since it needs a collector. It gains no speed. Set it to follow requests through
-    // their turns and effects. See journal/spans.md.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trace_collector: Option<String>,
-    /// Of the requests with no `traceparent`, one in so many is recorded. Likewise.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trace_one_in: Option<u32>,
 }
 
 /// PEM files.
@@ -80,8 +72,6 @@ impl Settings {
             limits: Limits::default(),
             threads: Threads::default(),
             private_hosts: Vec::new(),
-            trace_collector: None,
-            trace_one_in: None,
         }
     }
 
@@ -115,7 +105,6 @@ impl Settings {
             settings.data_dir
         );
         check_origins(&settings.cors_origins)?;
-        settings.trace_collector.as_deref().map_or(Ok(()), check_collector)?;
         settings.threads.check()?;
         Ok(settings)
     }

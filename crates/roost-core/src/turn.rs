@@ -10,14 +10,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_api::failed::Kind as TaskKind;
 use roost_api::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release, Rows};
 use roost_objects::{OwnerCall, OwnerTicket};
 use roost_raft::RunnerId;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
 use roost_types::time::Timestamp;
-use roost_types::trace::{Recorded, TraceId};
+use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
 pub struct Turn {
@@ -213,17 +212,6 @@ impl Handler {
     #[inline]
     pub fn trace(&self) -> Option<&TraceId> {
         if let HandlerInput::Owner(call) = &self.0 { call.trace() } else { None }
-    }
-
-    /// Its cause's span and its own, if it is recorded.
-    pub fn spans(&self) -> Option<(Recorded, Recorded)> {
-        if let HandlerInput::Owner(call) = &self.0 { call.spans() } else { None }
-    }
-
-    /// `None` unless it is for a timer, a message or a callback.
-    #[inline]
-    pub fn task(&self) -> Option<TaskKind> {
-        if let HandlerInput::Owner(call) = &self.0 { call.task() } else { None }
     }
 
     /// Whether a client or a callback is to hear of its failure. Otherwise only operators read that.

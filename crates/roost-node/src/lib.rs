@@ -32,7 +32,6 @@
 //! | Log and store | `roost-disk` | Checkpoints, and the syncs that the driver cannot start itself |
 //! | Effects and routes | `exec::tenant` | The app's async code |
 //! | Backup | `control::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
-//! | Spans | `control::span_export` | Sends spans. It starts with the first collector |
 //! | The watchdog | `exec::turns`, `exec::aside` | Replaces any thread that a turn holds up |
 
 pub mod admin;

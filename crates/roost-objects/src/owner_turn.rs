@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use roost_api::failed::Kind;
 use roost_api::runtime::{
     Call, Caller, Claims, Direction, KeyRange, PausedMigration, Release, Rows, Stride,
 };
@@ -15,7 +14,7 @@ use roost_storage::SpaceView;
 use roost_types::codec;
 use roost_types::ids::{ClusterId, Incarnation, ObjectKey, ShardId, Term, Version};
 use roost_types::time::{Now, Timestamp};
-use roost_types::trace::{Recorded, TraceId};
+use roost_types::trace::TraceId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::object::InstanceId;
@@ -151,25 +150,6 @@ impl OwnerCall {
             TurnCause::Task(task) => task.due.lineage.trace.as_ref(),
             TurnCause::MigrationStep(_) => None,
         }
-    }
-
-    /// Its cause's span and its own, if it is recorded. The work that it starts will name the second.
-    pub fn spans(&self) -> Option<(Recorded, Recorded)> {
-        let (cause, time) = (self.trace()?.recorded()?, self.turn.time);
-        Some(match &self.turn.cause {
-            TurnCause::Task(task) => (cause, cause.turn(time, &task.due.lineage.name())),
-            _ => (cause, cause.turn(time, &[])),
-        })
-    }
-
-    #[inline]
-    pub fn task(&self) -> Option<Kind> {
-        let TurnCause::Task(call) = &self.turn.cause else { return None };
-        Some(match call.due.task {
-            Task::Message { .. } => Kind::Message,
-            Task::Own { timer: Some(_), .. } => Kind::Timer,
-            _ => Kind::Callback,
-        })
     }
 
     /// A migration's step counts too, since nobody would send it again.

@@ -300,13 +300,9 @@ impl Owner<'_> {
             let (node, version) = (self.txn.cx.incarnation, object.header.version);
             let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(true);
             let cause = match origin {
-                ChainStart::New(trace) => {
-                    new_chain().traced(trace.map(|it| it.after_turn(time, &[])))
-                }
+                ChainStart::New(trace) => new_chain().traced(trace.copied()),
                 ChainStart::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
-                ChainStart::Task(lineage) => {
-                    lineage.traced(lineage.trace.map(|it| it.after_turn(time, &lineage.name())))
-                }
+                ChainStart::Task(lineage) => lineage,
             };
             let mut descendants = Descendants::of(cause);
             for (name, timer) in std::mem::take(timers) {

@@ -10,7 +10,6 @@ mod bench;
 mod checkout;
 mod confinements;
 mod continuous;
-mod dashboard;
 mod dev;
 mod disks;
 mod drain_call;

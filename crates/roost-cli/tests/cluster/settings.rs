@@ -63,12 +63,6 @@ async fn a_value_that_could_never_match_is_refused_and_changes_nothing() {
         ("private_hosts bank.test:443", "no scheme, port"),
         ("private_hosts http://bank.test", "no scheme, port"),
         ("private_hosts bank.test --tenant nobody", "nobody"),
-        ("trace_collector otel.test:4318", "a whole URL"),
-        ("trace_collector http://otel.test:4318", "a whole URL"),
-        ("trace_collector http://ann:pw@otel.test/v1/traces", "no password"),
-        ("trace_collector http://a.test/v1/traces http://b.test/v1/traces", "one value"),
-        ("trace_one_in 0.01", "a whole number"),
-        ("trace_one_in none", "0 records none"),
     ] {
         let line = Vec::from_iter(["set"].into_iter().chain(line.split(' ')));
         let refusal = cluster.roost(&line).await.error();

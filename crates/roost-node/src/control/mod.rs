@@ -23,7 +23,6 @@ mod schedules;
 pub mod secrets;
 pub mod shipping;
 mod shipping_shard;
-mod span_export;
 mod upkeep;
 mod widening;
 
@@ -99,7 +98,6 @@ pub(crate) fn start(node: &Control) {
     tokio::spawn(key_sets::follow_all(node.clone()));
     tokio::spawn(schedules::keep_set(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
-    tokio::spawn(span_export::follow_settings(node.clone()));
     tokio::spawn(ids::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));

@@ -15,6 +15,7 @@ use roost_sdk::runtime::Classes;
 use roost_sdk::{Failure, Secrets};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use tracing::{Instrument, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock;
@@ -24,8 +25,6 @@ use crate::exec::crash::Witnessed;
 use crate::exec::in_cluster::AppOf;
 use crate::exec::releases::Running;
 use crate::exec::tenant::LatestRun;
-use crate::hub::methods::{Fault, Kind, Series};
-use crate::hub::spans::{self, Span};
 
 struct EffectWork {
     object: ObjectKey,
@@ -161,19 +160,11 @@ async fn attempt(
     let EffectRun { name, key, args, is_awaited, trace, ticket, .. } = effect;
     let (app, secrets) = clear_to_begin(&node, &work, &key).await?;
     _ = begins.send(());
-    let span = Span::under(trace.as_deref())
-        .map(|span| span.named(&format!("effect {name}")).about(&ticket.object));
-    let attempt = secrets.clone().around(app.attempt_effect(&name, key, args, is_awaited));
-    let attempt = spans::within(span.as_ref().map(Span::id).or(trace.map(|it| *it)), attempt);
+    let attempt = (secrets.clone().around(app.attempt_effect(&name, key, args, is_awaited)))
+        .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
     let source = || format!("{}/{} effect({name})", ticket.object.class(), ticket.object.id());
     let attempt = Running::oversee(app.release().map(|it| (it.clone(), source())), attempt);
-    let started = clock::instant();
-    let result = in_time(app.effect_timeout(&name), attempt).await;
-    let series = Series::of(Kind::Effect, "", &name, || app.has_effect(&name));
-    let fault = result.is_err().then_some(Fault::Error);
-    series.count(clock::instant() - started, fault);
-    span.into_iter().for_each(|span| span.end(fault.zip(Some("effect_failed"))));
-    result.map_err(|it| secrets.hide_in_failure(it))
+    in_time(app.effect_timeout(&name), attempt).await.map_err(|it| secrets.hide_in_failure(it))
 }
 
 async fn in_time<T>(

@@ -7,7 +7,6 @@ pub(crate) mod build;
 pub(crate) mod crash;
 pub(crate) mod in_cluster;
 mod local_reads;
-mod observed;
 pub mod releases;
 pub(crate) mod shard;
 pub(crate) mod tenant;

@@ -7,7 +7,6 @@ use roost_sdk::runtime::{Completion, Failure};
 
 use crate::exec::blocks::MethodCall;
 use crate::exec::in_cluster::InCluster;
-use crate::exec::observed::Observed;
 use crate::exec::{Exec, crash};
 
 pub enum HandlerEnd {
@@ -46,13 +45,8 @@ pub fn run_handler(node: &Exec, handler: &Handler) -> HandlerEnd {
             return HandlerEnd::Blocked(why);
         }
     }
-    let observed = Observed::begin(node, handler);
     let method = || handler.run(&InCluster(node));
-    let result = run_method(node, &work, handler.is_awaited(), method);
-    if let Some(observed) = observed {
-        observed.end(&result);
-    }
-    HandlerEnd::Ran(result.into())
+    HandlerEnd::Ran(run_method(node, &work, handler.is_awaited(), method).into())
 }
 
 /// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.

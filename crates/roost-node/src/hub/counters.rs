@@ -20,6 +20,15 @@ const DELAYS_SAMPLED: u8 = 16;
 
 pub const STATUSES: [u16; 11] = [200, 400, 401, 403, 404, 409, 413, 422, 429, 500, 503];
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Write,
+    Read,
+    SnapshotRead,
+}
+
+pub const KINDS: [&str; 3] = ["write", "read", "snapshot_read"];
+
 #[derive(Default)]
 pub struct Counter(pub counter::Counter);
 
@@ -27,11 +36,6 @@ impl Counter {
     /// Returns the new total.
     pub fn add(&self, amount: u64) -> u64 {
         self.0.inc_by(amount) + amount
-    }
-
-    /// For a counter that no other thread adds to.
-    pub fn add_alone(&self, amount: u64) {
-        self.set(self.get().wrapping_add(amount));
     }
 
     pub fn set(&self, total: u64) {
@@ -64,6 +68,7 @@ pub struct Metrics {
 struct CallCounts {
     /// The last is any other status.
     responses: [Counter; STATUSES.len() + 1],
+    latencies: [Latencies; KINDS.len()],
     delays: Latencies,
 }
 
@@ -73,10 +78,14 @@ impl Metrics {
         self.calls.here().responses[position.unwrap_or(STATUSES.len())].add(1);
     }
 
+    pub fn count_call(&self, kind: Kind, took: Duration) {
+        self.calls.here().latencies[kind as usize].observe(took);
+    }
+
     /// Takes one call in [`DELAYS_SAMPLED`], since finding `delay` is not free.
     pub fn sample_delay(&self, delay: impl FnOnce() -> Duration) {
         if fastrand::u8(..DELAYS_SAMPLED) == 0 {
-            self.calls.here().delays.observe(delay(), |counter, amount| _ = counter.add(amount));
+            self.calls.here().delays.observe(delay());
         }
     }
 
@@ -85,22 +94,26 @@ impl Metrics {
         from_fn(|status| self.calls.iter().map(|it| it.responses[status].get()).sum())
     }
 
+    pub fn latencies(&self) -> [Histogram; KINDS.len()] {
+        from_fn(|kind| Histogram::of(self.calls.iter().map(|it| &it.latencies[kind])))
+    }
+
     pub fn delays(&self) -> Histogram {
         Histogram::of(self.calls.iter().map(|it| &it.delays))
     }
 }
 
 #[derive(Default)]
-pub struct Latencies {
+struct Latencies {
     buckets: [Counter; LATENCY_BUCKETS_MICROS.len() + 1],
     total_micros: Counter,
 }
 
 impl Latencies {
-    pub fn observe(&self, took: Duration, add: impl Fn(&Counter, u64)) {
+    fn observe(&self, took: Duration) {
         let micros = took.as_nanos().div_ceil(1000) as u64;
-        add(&self.buckets[LATENCY_BUCKETS_MICROS.partition_point(|&end| end < micros)], 1);
-        add(&self.total_micros, micros);
+        self.buckets[LATENCY_BUCKETS_MICROS.partition_point(|&end| end < micros)].add(1);
+        self.total_micros.add(micros);
     }
 }
 
@@ -113,22 +126,13 @@ pub struct Histogram {
 }
 
 impl Histogram {
-    pub fn of<'a>(threads: impl Iterator<Item = &'a Latencies>) -> Self {
+    fn of<'a>(threads: impl Iterator<Item = &'a Latencies>) -> Self {
         let ends = LATENCY_BUCKETS_MICROS.iter().map(|&micros| micros as f64 / 1e6);
         let buckets = ends.chain([f64::INFINITY]).map(|end| (end, 0)).collect();
         let mut sum = Self { buckets, total_seconds: 0.0 };
         for Latencies { buckets, total_micros } in threads {
             sum.buckets.iter_mut().zip(buckets).for_each(|((_, all), count)| *all += count.get());
             sum.total_seconds += total_micros.get() as f64 / 1e6;
-        }
-        sum
-    }
-
-    pub fn sum<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
-        let mut sum = Self::of([].into_iter());
-        for Self { buckets, total_seconds } in parts {
-            sum.buckets.iter_mut().zip(buckets).for_each(|((_, all), (_, count))| *all += count);
-            sum.total_seconds += total_seconds;
         }
         sum
     }

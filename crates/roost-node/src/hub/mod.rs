@@ -8,9 +8,7 @@ pub mod counters;
 pub mod file_work;
 pub mod hold_ups;
 pub mod inbox;
-pub mod methods;
 mod room;
-pub mod spans;
 pub mod trace;
 
 use std::sync::Arc;

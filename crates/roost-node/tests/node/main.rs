@@ -22,7 +22,6 @@ mod links;
 mod live;
 mod local_reads;
 mod memory_shares;
-mod method_metrics;
 mod outcomes;
 mod overdue_turns;
 mod padded_keys;

@@ -31,7 +31,6 @@ mod support;
 mod tail;
 mod tenant_limits;
 mod tenants;
-mod traces;
 mod upgrades;
 mod watched_deploys;
 mod watched_members;

@@ -3,6 +3,7 @@
 //! A call that has a trace id is logged with it, its object and its method. Any other is logged
 //! with its class and its method.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,6 @@ use roost_core::token_bucket::TokenBucket;
 use roost_core::trace::TraceId;
 
 use crate::clock;
-use crate::hub::methods::{Fault, Series};
 use crate::reply::{Headers, Name, Problem};
 
 /// Longer than the way to any object and back.
@@ -22,12 +22,9 @@ const SLOW: Duration = Duration::from_millis(500);
 /// Ten lines a second, and fifty at once.
 const LINE_COST: Duration = Duration::from_millis(100);
 const BURST: Duration = Duration::from_secs(5);
-/// A call that the door refuses may name anything.
-const MAX_NAME_BYTES: usize = 64;
 
 pub fn trace_in(headers: &Headers) -> Option<TraceId> {
-    let sent = headers.get(Name::Traceparent).or_else(|| headers.get(Name::RequestId));
-    sent.map(|it| TraceId::new(it).unrecorded())
+    headers.get(Name::Traceparent).or_else(|| headers.get(Name::RequestId)).map(TraceId::new)
 }
 
 pub struct Ended {
@@ -38,13 +35,6 @@ pub struct Ended {
 }
 
 impl Ended {
-    /// With its code.
-    #[inline]
-    pub fn fault(&self) -> Option<(Fault, &str)> {
-        let problem = self.result.as_ref().err()?;
-        Some((Fault::of_status(problem.status)?, &problem.code))
-    }
-
     /// Refuses a read's answer from before `min_version`. Only the owner gives one, so the client
     /// has named a version that the object never had.
     pub fn no_older_than(mut self, min_version: Version) -> Self {
@@ -58,20 +48,28 @@ impl Ended {
 }
 
 /// What is kept of a call for its line.
-pub enum CallName<'a> {
+pub enum CallName {
     Traced(Box<(TraceId, ObjectKey, Option<String>)>),
-    /// Its class and its method.
-    Plain((&'a str, &'a str)),
+    /// The start of `class.method`, padded with zeros. Every call in flight has one, so it is not allocated.
+    Plain([u8; 47]),
 }
 
-impl CallName<'static> {
-    /// Every call in flight has one, so an untraced call's is not allocated.
-    pub fn of(request: &Request, series: Option<Series>) -> Self {
-        let Some(trace) = &request.trace else {
-            return Self::Plain(series.map(Series::class_and_method).unwrap_or_default());
-        };
-        let method = request.operation.call().map(|call| call.method.clone());
-        Self::Traced(Box::new((**trace, request.object.clone(), method)))
+impl CallName {
+    pub fn of(request: &Request) -> Self {
+        let method = request.operation.call().map(|call| &call.method);
+        if let Some(trace) = &request.trace {
+            return Self::Traced(Box::new((**trace, request.object.clone(), method.cloned())));
+        }
+        Self::plain(request.object.class(), method.map_or("", |it| it))
+    }
+
+    pub fn plain(class: &str, method: &str) -> Self {
+        let mut name = [0; _];
+        let mut room = &mut name[..];
+        for part in [class, ".", method] {
+            _ = room.write(part.as_bytes());
+        }
+        Self::Plain(name)
     }
 }
 
@@ -87,28 +85,27 @@ struct Lines {
 }
 
 impl CallLog {
-    pub fn on_ended(&self, name: &CallName<'_>, Ended { result, took, timing, .. }: &Ended) {
-        let problem =
-            result.as_ref().err().filter(|it| Fault::of_status(it.status) == Some(Fault::Error));
+    pub fn on_ended(&self, name: &CallName, Ended { result, took, timing, .. }: &Ended) {
+        let problem = result.as_ref().err().filter(|it| is_failure(it));
         if problem.is_some() || *took >= SLOW {
             self.write(name, problem, *took, *timing);
         }
     }
 
-    pub fn on_refused(&self, name: &CallName<'_>, problem: &Problem) {
+    pub fn on_refused(&self, name: &CallName, problem: &Problem) {
         self.write(name, Some(problem), Duration::ZERO, Timing::default());
     }
 
     fn write(
         &self,
-        name: &CallName<'_>,
+        name: &CallName,
         problem: Option<&Problem>,
         took: Duration,
         Timing { queue, turn, commit, wait }: Timing,
     ) {
-        let (traced, (class, method)) = match name {
-            CallName::Traced(traced) => (Some(&**traced), ("", "")),
-            CallName::Plain(name) => (None, *name),
+        let (traced, plain) = match name {
+            CallName::Traced(traced) => (Some(&**traced), &[][..]),
+            CallName::Plain(name) => (None, &name[..]),
         };
         let lines = match (problem, traced) {
             (Some(Problem { status: 429, .. }), _) => &self.0[0],
@@ -117,9 +114,10 @@ impl CallLog {
         };
         let Some(omitted) = lines.lock().take(clock::instant()) else { return };
         let _span = traced.map(|(trace, ..)| trace.span().entered());
-        let [class, method] = [class, method].map(|it| {
-            Some(&it[..it.floor_char_boundary(MAX_NAME_BYTES)]).filter(|it| !it.is_empty())
-        });
+        let plain = String::from_utf8_lossy(plain);
+        let plain = plain.trim_end_matches('\0');
+        let (class, method) = plain.rsplit_once('.').unwrap_or((plain, ""));
+        let [class, method] = [class, method].map(|it| Some(it).filter(|it| !it.is_empty()));
         tracing::warn!(
             object = traced.map(|(_, object, _)| tracing::field::debug(object)),
             class,
@@ -136,6 +134,11 @@ impl CallLog {
             if problem.is_some() { "failed" } else { "was slow" }
         );
     }
+}
+
+/// A refusal or a caller's mistake is an answer like any other. To pass a limit is not.
+fn is_failure(problem: &Problem) -> bool {
+    matches!(problem.status, 413 | 429 | 500..)
 }
 
 impl Lines {

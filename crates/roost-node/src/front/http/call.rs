@@ -10,7 +10,7 @@ use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Claims, Classes, Failure, Priority};
 
 use super::intake::PORTION_BYTES;
-use super::{call_span, repeats};
+use super::repeats;
 use crate::clock;
 use crate::exec::blocks::{MethodCall, Work};
 use crate::front::Front;
@@ -20,7 +20,7 @@ pub use crate::front::client::call_log::Ended;
 use crate::front::client::token::Grant;
 use crate::front::client::{Clients, Place};
 use crate::hub::client_threads::this_thread;
-use crate::hub::methods::{Kind, Series};
+use crate::hub::counters::Kind;
 use crate::reply::Problem;
 
 /// An object whose class exists.
@@ -236,7 +236,7 @@ fn knock(node: &Front, knock: &Knock<'_>) -> Result<Rank, Problem> {
     node.clients.admission.ask(clock::instant(), knock, beside_it).map_err(|refusal| {
         let (class, method) =
             knock.call.map_or(("", ""), |(object, method)| (object.class(), method));
-        refuse(node, &CallName::Plain((class, method)), refusal)
+        refuse(node, &CallName::plain(class, method), refusal)
     })
 }
 
@@ -281,8 +281,7 @@ pub(super) fn send_as_it_is(
     refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &node.clients;
-    let series = kind.map(|kind| series_of(node, kind, &request));
-    let (node, name) = (node.clone(), CallName::of(&request, series));
+    let (node, name) = (node.clone(), CallName::of(&request));
     let Some(share) = calls.take() else {
         // The same key may have been sent before.
         let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
@@ -290,10 +289,10 @@ pub(super) fn send_as_it_is(
     };
     let held = (share, from.map(Place::busy));
     let admitted = admission.admitted(&request, from.map(Place::number));
-    let span = kind.and_then(|_| call_span::begin(&mut request, from.is_some()));
     Ok(node.exec.call(request).map(move |response| {
         drop(held);
         let took = clock::instant() - started;
+        kind.inspect(|&kind| node.metrics.count_call(kind, took));
         let (owner, timing) = (response.owner, response.timing);
         if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
             node.metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
@@ -301,26 +300,9 @@ pub(super) fn send_as_it_is(
         let result = result_of(&node, started + took, &admitted, response);
         let ended = Ended { result, owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
-        if let Some(series) = series {
-            series.count(took, ended.fault().map(|it| it.0));
-            node.clients.log.on_ended(&name, &ended);
-        }
-        if let Some(span) = span {
-            call_span::end(span, &ended);
-        }
+        kind.inspect(|_| node.clients.log.on_ended(&name, &ended));
         ended
     }))
-}
-
-/// A call with a key may name any method, since an earlier build may have answered it.
-#[inline]
-fn series_of(node: &Front, kind: Kind, request: &Request) -> Series {
-    let (object, method) = (&request.object, request.operation.call().map(|call| &*call.method));
-    let class = object.class();
-    Series::of(kind, class, method.unwrap_or("(delete)"), || {
-        let app = node.exec.app_of(object);
-        app.class(class).is_some_and(|class| method.is_none_or(|it| class.method(it).is_some()))
-    })
 }
 
 fn result_of(
@@ -344,7 +326,7 @@ fn round_trip(node: &Front, to: SiteId) -> Duration {
     if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
 }
 
-fn refuse(node: &Front, name: &CallName<'_>, refusal: Refusal) -> Problem {
+fn refuse(node: &Front, name: &CallName, refusal: Refusal) -> Problem {
     node.metrics.calls_refused.add(1);
     let problem = match refusal {
         Refusal::Busy(RetryAfter(seconds)) => {

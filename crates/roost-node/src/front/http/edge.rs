@@ -18,6 +18,7 @@ use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
 use roost_sdk::{Caller, Claims, Priority, Secrets};
+use tracing::{Instrument, Span};
 
 use super::on_behalf::OnBehalf;
 use super::route_run::RouteRun;
@@ -34,8 +35,6 @@ use crate::front::Front;
 use crate::front::client::admission::Who;
 use crate::front::client::token::Grant;
 use crate::front::client::{Account, Place, call_log};
-use crate::hub::methods::{Fault, Kind, Series};
-use crate::hub::spans::{self, Span};
 use crate::reply::{Name, Problem, Response};
 
 /// A route with fewer runs than this may begin one even though others have all the node's places.
@@ -100,7 +99,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let spare = || (pool.runs() < FEW_RUNS).then(|| handlers.overdraw(1));
     let share = handlers.take(1).or_else(spare).ok_or_else(Problem::overloaded)?;
 
-    let mut trace = call_log::trace_in(&exchange.head.headers);
+    let trace = call_log::trace_in(&exchange.head.headers);
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
     note_arrival(&node, &exchange.place, claims, &mut request);
@@ -116,11 +115,6 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         true => secrets::of_tenant(&node.control, tenant).await.map_err(|_| no_secrets())?,
         false => Secrets::default(),
     };
-    let span = Span::of_request(trace.as_ref()).map(|span| {
-        trace = Some(span.id());
-        let name = if route.is_empty() { "(no route)" } else { route };
-        span.named(name).with("roost.tenant", tenant)
-    });
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
@@ -146,23 +140,14 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         Ok::<_, Problem>(handler.await)
     };
     let handler = Witnessed::new(Arc::clone(&work), handler);
-    let started = clock::instant();
-    let run = pool.spawn(spans::within(trace, handler));
-    let answered = tokio::select! {
+    let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
+    let mut response = tokio::select! {
         biased;
-        answered = RouteRun::new(run, share, routes.runtime()).output() => answered.flatten(),
+        answered = RouteRun::new(run, share, routes.runtime()).output() => answered??,
         () = node.exec.blocks.until_crashed(&*work) => {
-            Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown))
+            return Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown));
         }
     };
-    let status = answered.as_ref().map_or_else(|it| it.status, |it| it.status().as_u16());
-    let series = Series::of(Kind::Route, "", route, || !route.is_empty());
-    let fault = Fault::of_status(status);
-    series.count(clock::instant() - started, fault);
-    if let Some(span) = span {
-        span.with_status(status).end(fault.zip(Some(&status.to_string())));
-    }
-    let mut response = answered?;
     exchange.may_overdraw |= has_written.load(Relaxed);
     if has_written.load(Relaxed) && response.status().is_success() {
         node.clients.admission.on_written(clock::instant(), who);

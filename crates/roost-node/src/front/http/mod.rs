@@ -7,7 +7,6 @@ mod accept;
 mod access;
 mod arriving;
 mod call;
-mod call_span;
 mod closing;
 mod cors;
 mod door;

@@ -387,7 +387,7 @@ impl Session {
             claims: (!read_only || is_keyed).then(|| self.grant.users_claims()).flatten(),
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
-            trace: command.trace.map(|it| it.unrecorded().into()),
+            trace: command.trace,
             sent,
             client_stamp: command.stamp,
             rank,

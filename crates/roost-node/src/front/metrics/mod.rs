@@ -3,8 +3,6 @@
 
 mod page;
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use roost_core::cluster::MEMBERS;
@@ -14,9 +12,7 @@ use roost_sdk::failed::Cause;
 
 use self::page::Page;
 use crate::front::Front;
-use crate::hub::counters::{Histogram, STATUSES};
-use crate::hub::methods::{self, Fault, Kind, Totals};
-use crate::hub::spans;
+use crate::hub::counters::{KINDS, STATUSES};
 
 pub async fn render(node: &Front) -> String {
     let mut page = Page::default();
@@ -28,8 +24,6 @@ pub async fn render(node: &Front) -> String {
     disk(&mut page, node.disk_usage().await);
     links(&mut page, node, node.net.open_links().await);
     clients(&mut page, node);
-    methods(&mut page);
-    spans(&mut page);
     handlers(&mut page, node);
     page.into_text()
 }
@@ -174,7 +168,7 @@ fn clients(page: &mut Page, node: &Front) {
     page.gauge("roost_connections", "Open client connections.", node.clients.connections.count());
     page.gauge("roost_watches", "Distinct things watched.", watches);
     page.gauge("roost_watchers", "Clients that watch.", watchers);
-    let runs = node.watches.runs.load(Relaxed);
+    let runs = node.watches.runs.load(std::sync::atomic::Ordering::Relaxed);
     page.counter("roost_watch_runs_total", "Runs of watched methods on this node's copies.", runs);
     let help = "Calls that this node refused for its own overload.";
     page.counter("roost_calls_refused_total", help, metrics.calls_refused.get());
@@ -186,38 +180,14 @@ fn clients(page: &mut Page, node: &Front) {
     let responses =
         responses.map(|(status, total)| ([("status", status)], ConstCounter::new(total)));
     page.family("roost_responses_total", "Replies by HTTP status.", responses);
+    let latencies = KINDS.into_iter().zip(metrics.latencies());
+    let latencies = latencies.map(|(kind, took)| ([("kind", kind)], took));
+    page.family("roost_call_seconds", "Calls through this gateway.", latencies);
     let help = "What a sample of calls took beyond the round trip to their owners.";
     page.add("roost_call_delay_seconds", help, metrics.delays());
 }
 
-fn methods(page: &mut Page) {
-    let totals = methods::totals();
-    let calls = Kind::CALLS.map(|kind| {
-        let of_kind = totals.iter().filter(|it| it.kind == kind).map(|it| &it.latencies);
-        ([("kind", kind.name())], Histogram::sum(of_kind))
-    });
-    page.family("roost_call_seconds", "Calls through this gateway.", calls);
-    let labels =
-        |it: &Totals| [("kind", it.kind.name()), ("class", it.class), ("method", it.method)];
-    let failures = totals.iter().flat_map(|it| {
-        let [kind, class, method] = labels(it);
-        Fault::ALL.into_iter().zip(it.faults).map(move |(fault, total)| {
-            ([kind, class, method, ("cause", fault.name())], ConstCounter::new(total))
-        })
-    });
-    let help = "Calls, tasks, effects and routes that were refused or failed.";
-    page.family("roost_method_failures_total", help, failures);
-    let times = totals.into_iter().map(|it| (labels(&it), it.latencies));
-    page.family("roost_method_seconds", "Calls, tasks, effects and routes, by name.", times);
-}
-
-fn spans(page: &mut Page) {
-    let [sent, dropped] = [&spans::SENT, &spans::DROPPED].map(|it| it.load(Relaxed));
-    page.counter("roost_spans_sent_total", "Spans that the collector has taken.", sent);
-    let help = "Spans that found the queue full, or that the collector did not take.";
-    page.counter("roost_spans_dropped_total", help, dropped);
-}
-
+/// Classes and methods are identifiers in the tenant's code, so they need no escaping.
 fn handlers(page: &mut Page, node: &Front) {
     let blocks = node.exec.blocks.in_force();
     let crashes = blocks.iter().filter(|block| block.crash.is_some()).count();
@@ -231,7 +201,10 @@ fn handlers(page: &mut Page, node: &Front) {
     let threads = slow.iter().map(|it| (labels(it.method), ConstGauge::new(it.threads)));
     page.family("roost_slow_threads", "Threads that a slow method occupies now.", threads);
     let lost = slow.iter().map(|it| (format!("{}.{}", it.method.0, it.method.1), it.lost_threads));
+    // The names of effects and routes are from the tenant's code too, but may be any text.
     let stuck = node.exec.tenant.stuck_threads().into_iter().chain(lost).filter(|it| it.1 > 0);
-    let stuck = stuck.map(|(name, count)| ([("handler", name)], ConstGauge::new(count)));
+    let stuck = stuck.map(|(name, count)| {
+        ([("handler", name.replace(['"', '\\', '\n'], "_"))], ConstGauge::new(count))
+    });
     page.family("roost_stuck_threads", "Threads that a handler has not given back.", stuck);
 }

@@ -15,8 +15,7 @@ const KEPT_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Clone, PartialEq)]
 pub struct Origin {
-    /// `None` for the operator.
-    pub tenant: Option<String>,
+    pub tenant: String,
     pub is_secure: bool,
     /// Its name and port.
     pub server: String,
@@ -100,7 +99,7 @@ mod tests {
     use super::*;
 
     fn bank() -> Origin {
-        Origin { tenant: Some("acme".into()), is_secure: true, server: "bank.test:443".into() }
+        Origin { tenant: "acme".into(), is_secure: true, server: "bank.test:443".into() }
     }
 
     fn address(last: u8) -> SocketAddr {
@@ -112,7 +111,7 @@ mod tests {
         let (kept, (connection, _server)) = (Kept::new(9), used_once(address(1)).await);
         kept.keep(bank(), connection);
         for other in [
-            Origin { tenant: Some("bolt".into()), ..bank() },
+            Origin { tenant: "bolt".into(), ..bank() },
             Origin { is_secure: false, ..bank() },
             Origin { server: "shop.test:443".into(), ..bank() },
         ] {

@@ -7,8 +7,6 @@
 
 mod connection;
 mod kept;
-#[cfg(feature = "typescript")]
-mod traced;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -86,19 +84,6 @@ impl GuardedFetch {
     }
 
     pub async fn send(self, tenant: String, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        self.send_for(Some(tenant), request).await
-    }
-
-    /// To a URL of the operator's own, which may be anywhere.
-    pub async fn send_for_operator(self, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        self.send_for(None, request).await
-    }
-
-    async fn send_for(
-        self,
-        tenant: Option<String>,
-        request: Request<Bytes>,
-    ) -> Result<Response<Bytes>> {
         let (mut head, body) = request.into_parts();
         let url = std::mem::take(&mut head.uri);
         let is_secure = match url.scheme_str() {
@@ -122,9 +107,7 @@ impl GuardedFetch {
 
         let origin = Origin { tenant, is_secure, server: roost_dns::host_and_port(&url) };
         let addresses = roost_dns::SERVERS.resolve(&origin.server).await?;
-        if let Some(tenant) = &origin.tenant {
-            self.guard_of(tenant).check(authority.host(), &addresses)?;
-        }
+        self.guard_of(&origin.tenant).check(authority.host(), &addresses)?;
         loop {
             let (is_new, mut connection) = match self.kept.take(&origin, &addresses) {
                 Some(kept) => (false, kept),
@@ -157,16 +140,13 @@ impl roost_sandbox::Fetch for GuardedFetch {
     /// Two tenants may run one loaded release, so this goes by whose handler is running.
     fn fetch(
         &self,
-        mut request: Request<Bytes>,
+        request: Request<Bytes>,
     ) -> futures_util::future::BoxFuture<'static, Result<Response<Bytes>, roost_sdk::EffectError>>
     {
         let (fetcher, tenant) =
             (self.clone(), super::running::RUNNING_FOR.try_with(|it| it.name.clone()));
-        let span = traced::begin(&mut request);
         Box::pin(async {
-            let answer = fetcher.send(tenant?, request).await;
-            span.into_iter().for_each(|span| traced::end(span, &answer));
-            answer.map_err(|why| format!("{why:#}").into())
+            fetcher.send(tenant?, request).await.map_err(|why| format!("{why:#}").into())
         })
     }
 }

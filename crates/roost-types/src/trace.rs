@@ -1,9 +1,7 @@
 //! A client's own name for a request, by which an operator finds it in the logs of any node.
 //!
 //! It follows the request to its turn, and from there to every timer, message and effect that it
-//! causes. It decides only whether spans are recorded. A request that has none pays one byte on the wire.
-
-mod parent;
+//! causes. Nothing is ever decided by it. A request that has none pays one byte on the wire.
 
 use std::fmt;
 
@@ -12,7 +10,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
 use tracing::Span;
 
-pub use self::parent::{Recorded, TraceParent};
 use crate::codec::{self, DecodeError};
 
 /// A `traceparent` takes 55.
