@@ -8,7 +8,7 @@ use roost_core::cluster::ClusterMap;
 use serde::{Deserialize, Serialize};
 
 /// Format 1 had no shapes.
-pub const NEWEST: u16 = 6;
+pub const NEWEST: u16 = 7;
 const ADVICE: &str = "the cluster has been upgraded, so use its release of the `roost` command";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,9 +29,7 @@ enum Spelling {
 impl ConfigFormat {
     /// An earlier release can return until the upgrade is finished.
     pub fn of(map: &ClusterMap) -> Self {
-        // 0.4.0 would overlook a skip, and apply the next changes in another way than its peers.
-        let is_past_0_4 = map.wire_8_in_force() || map.skipped_from.is_some();
-        let number = if is_past_0_4 { NEWEST } else { NEWEST - 1 };
+        let number = if map.wire_9_in_force() { NEWEST } else { NEWEST - 1 };
         Self { number, is_in_folder: false }
     }
 

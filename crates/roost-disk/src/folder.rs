@@ -36,7 +36,7 @@ const FAILED_DISK_EXIT_CODE: i32 = 74;
 
 /// An earlier release reads no newer format than its own, and can return until the upgrade is finished.
 pub(super) fn format_for(map: &ClusterMap) -> u16 {
-    if map.wire_8_in_force() { DISK_FORMAT } else { DISK_FORMAT - 1 }
+    if map.wire_9_in_force() { DISK_FORMAT } else { DISK_FORMAT - 1 }
 }
 
 /// Why a data folder cannot be used. It has not been changed.

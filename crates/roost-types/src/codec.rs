@@ -11,11 +11,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The newest that this build speaks, and the one that it founds clusters with.
-pub const WIRE_VERSION: u16 = 8;
+pub const WIRE_VERSION: u16 = 9;
 /// At most the previous release's newest, so that the two can share a cluster.
-pub const OLDEST_WIRE_VERSION: u16 = 7;
+pub const OLDEST_WIRE_VERSION: u16 = 8;
 /// Each format only adds to the one before, so one reader serves all.
-pub const DISK_FORMAT: u16 = 7;
+pub const DISK_FORMAT: u16 = 8;
 pub const OLDEST_DISK_FORMAT: u16 = 1;
 
 /// The largest encoded message that a link carries. Whatever must arrive has to fit.

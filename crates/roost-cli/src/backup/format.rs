@@ -24,7 +24,7 @@ use super::contents::Contents;
 use crate::operator::hex;
 use crate::status::Outage;
 
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 /// Releases before 0.2.0 wrote a record as large as a link carries, in base64.
 const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
@@ -85,7 +85,7 @@ impl Header {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
             // The last release must be able to import it for as long as it can return.
-            roost_export: if config.map.wire_8_in_force() { FORMAT } else { FORMAT - 1 },
+            roost_export: if config.map.wire_9_in_force() { FORMAT } else { FORMAT - 1 },
             cluster: config.id.clone(),
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),

@@ -118,7 +118,11 @@ pub struct ShardInfo {
 
 impl ClusterMap {
     /// Whether every node has this release, for good. Until then, nodes send and store only what
-    /// 0.4.0 reads and applies in the same way.
+    /// 0.5.0 reads and applies in the same way.
+    pub fn wire_9_in_force(&self) -> bool {
+        self.wire_version >= 9
+    }
+
     pub fn wire_8_in_force(&self) -> bool {
         self.wire_version >= 8
     }
