@@ -118,11 +118,7 @@ async fn order(remote: &Remote, node: NodeId, jump_ms: Option<i64>) -> Option<St
     let answer = remote.call::<Clocks>(node, Method::GET, time::PATH, &()).await;
     let clock = OperatorsClock { earliest, latest: own_clock() };
     let name = remote.name(node);
-    let Ok(Clocks { process, monotonic, wall }) = answer else {
-        // Release 0.4.0 shows no clocks, and takes the size of a jump alone. Later ones refuse that.
-        let _ = remote.call::<()>(node, Method::PUT, time::PATH, &jump_ms?).await;
-        return None;
-    };
+    let Clocks { process, monotonic, wall } = answer.ok()?;
     if clock.latest.since(earliest) > MAX_ROUND_TRIP {
         return Some(format!("{name} answers too slowly to tell"));
     }
@@ -137,7 +133,6 @@ impl Troubles {
         for (node, report) in reports {
             troubles.answers += 1;
             troubles.timeless.extend(report.awaits_time_order.then_some(node));
-            // A node of release 0.4.0 never says that it seeks the time, and takes any order for a jump.
             match report.clock_dispute_ms {
                 Some(ms) if report.seeks_time && (ms >= 0 || is_about(ms, 0)) => {
                     troubles.outages.push((node, ms));

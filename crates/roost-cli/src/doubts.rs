@@ -15,8 +15,6 @@ use crate::output::printable;
 /// Scripts hold these names. `docs/reference/commands.md` lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Doubt {
-    /// Tenants' keys will stop signing for servers, which may rely on them
-    KeysForUsersOnly,
     /// An id's data may stay where `roost backup erase` does not reach
     KeptCopies,
     /// An export's release may be later than its data

@@ -5,13 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use roost_client::Target;
-use roost_config::{ClusterConfig, ConfigChange, TokenKey};
+use roost_config::ConfigChange;
 use roost_core::cluster::MapChange;
 
-use crate::doubts::{Doubt, Doubts};
 use crate::output;
 use crate::remote::Remote;
-use crate::security::keys;
 use crate::status::Survey;
 
 /// A large shard takes longer, and goes on while the command is run again.
@@ -21,12 +19,9 @@ const SEARCH_WAITED_FOR: Duration = Duration::from_secs(60);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// A tenant's key from before the upgrade that is to go on signing for servers
-    #[arg(long, value_name = "KEY", value_delimiter = ',')]
-    servers: Vec<String>,
 }
 
-pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let mut newest = Vec::new();
     for (node, report) in remote.reports_of(remote.config.nodes()).await {
@@ -36,19 +31,12 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         newest.push((node, report.wire.newest));
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
-    let unreviewed = if common >= 8 {
-        keys_to_review(&remote.config, &args.servers, doubts)?
-    } else {
-        Vec::new()
-    };
-    doubts.settle()?;
+    if remote.config.map.has_skipped_0_5() {
+        wait_for_old_asks(&remote).await?;
+    }
     // One at a time, so that the ledger shows under which version each earlier change was made.
     for version in remote.config.map.wire_version + 1..=common {
         remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(version))).await?;
-    }
-    for id in unreviewed {
-        let users_only = !args.servers.contains(&id);
-        keys::limit(&mut remote, id, users_only).await?;
     }
     // Fences from before 0.2.0 came without landmarks.
     let landmarks = Survey::take(&remote).await.landmarks();
@@ -62,45 +50,10 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         remote.names(behind.iter().map(|(node, _)| node))
     );
     require_all_speak(&remote, in_force).await?;
-    if remote.config.map.wire_8_in_force() {
-        wait_for_old_asks(&remote).await?;
-    }
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
 }
 
-/// The tenants' keys that sign for servers only because every such key did before wire version 8.
-fn keys_to_review(config: &ClusterConfig, kept: &[String], doubts: &Doubts) -> Result<Vec<String>> {
-    for id in kept {
-        let key = config.token_keys.iter().find(|key| key.id == *id && key.tenant.is_some());
-        let key = key.with_context(|| format!("no tenant has a key with the id {id:?}"))?;
-        anyhow::ensure!(
-            !key.users_only,
-            "the key {id} already signs for users only: use `roost key set {id} --servers yes`"
-        );
-    }
-    let changes = config.changes_after(0);
-    let raise = ConfigChange::Map(MapChange::RaiseWireVersion(8));
-    let is_new_cluster = config.map.wire_8_in_force() && !changes.contains(&raise);
-    let later = changes.iter().skip_while(|it| !is_new_cluster && **it != raise);
-    let chosen = Vec::from_iter(later.filter_map(|change| match change {
-        ConfigChange::AddTokenKey(TokenKey { id, .. }) | ConfigChange::LimitTokenKey { id, .. } => {
-            Some(id)
-        }
-        _ => None,
-    }));
-    let keys =
-        config.token_keys.iter().filter(|it| it.tenant.is_some() && !chosen.contains(&&it.id));
-    let ids = Vec::from_iter(keys.map(|key| key.id.clone()));
-    for id in ids.iter().filter(|id| !kept.contains(id)) {
-        let reason = format!(
-            "the key {id} will sign for users only, and servers may rely on it. If they do, add `--servers {id}`"
-        );
-        doubts.raise(Doubt::KeysForUsersOnly, reason);
-    }
-    Ok(ids)
-}
-
-/// No deadline waits for an ask that release 0.4.0 sent until its receiver's shard has found it.
+/// An asker knows of an ask that release 0.4.0 sent only once the receiver's shard has found it.
 async fn wait_for_old_asks(remote: &Remote) -> Result<()> {
     let (began, mut all, mut searched) = (Instant::now(), BTreeSet::new(), BTreeSet::new());
     loop {
@@ -116,8 +69,8 @@ async fn wait_for_old_asks(remote: &Remote) -> Result<()> {
         }
         anyhow::ensure!(
             began.elapsed() < SEARCH_WAITED_FOR,
-            "wire version 8 is in force, but {left} shards are stopped or have yet to find the asks that \
-             release 0.4.0 sent, so a deadline may not wait for one. See `roost status`, and run this again"
+            "nothing was changed, since {left} shards are stopped or have yet to find the asks that an \
+             earlier release sent. See `roost status`, and run this again"
         );
         tokio::time::sleep(Duration::from_millis(200)).await;
     }

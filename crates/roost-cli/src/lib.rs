@@ -211,7 +211,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(objects::placement::run(args, doubts)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
-        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args, doubts)),
+        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
         Command::UpgradeFolder(args) => upgrade_folder::run(args, app),
         Command::AcceptTime(args) => block_on(accept_time::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),

@@ -281,6 +281,7 @@ impl ClusterConfig {
     /// For a stopped node of a cluster that is too old to agree on this as a change.
     pub fn skip_to_oldest_wire_version(&mut self) {
         Arc::make_mut(&mut self.map).skip_to_oldest_wire_version();
+        self.limit_unreviewed_keys();
         self.format = ConfigFormat::of(&self.map);
     }
 
@@ -485,7 +486,10 @@ impl ClusterConfig {
                 super::tls::roots(authorities)?;
                 self.authorities.clone_from(authorities);
             }
-            ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
+            ConfigChange::AddTokenKey(key) => {
+                self.add_token_key(key)?;
+                self.limit_unreviewed_keys();
+            }
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
             ConfigChange::AddKeySet(set) => self.add_key_set(set)?,
             ConfigChange::RemoveKeySet { tenant, url } => self.remove_key_set(tenant, url)?,
@@ -533,11 +537,6 @@ impl ClusterConfig {
         }
         self.changes.push(change);
         Ok(())
-    }
-
-    /// All that the cluster can record of a build. A node of 0.4.0 would pass a change on without its results.
-    pub fn recordable(&self, build: &Description) -> Description {
-        if self.map.wire_8_in_force() { build.clone() } else { build.clone().without_results() }
     }
 
     /// The record of the compiled-in classes, once a node has changed to the build.
@@ -653,7 +652,7 @@ mod tests {
             tell(&level, &mut behind);
             assert_eq!(behind, level);
 
-            level.apply(raise(8)).unwrap();
+            level.apply(raise(9)).unwrap();
             deploy_and_roll_back(&mut level);
             tell(&level, &mut behind);
             assert_eq!(behind, level);
@@ -692,18 +691,18 @@ mod tests {
         let mut sent = serde_json::to_value(&config).unwrap();
         assert_eq!(as_0_3_reads(&sent), None);
         assert_eq!(ClusterConfig::deserialize(&sent).unwrap(), config);
-        sent["format"] = "7: any advice".into();
+        sent["format"] = "8: any advice".into();
         let refusal = ClusterConfig::deserialize(&sent).unwrap_err().to_string();
         assert!(refusal.contains("has been upgraded"), "{refusal}");
 
         let file = tempfile::NamedTempFile::new().unwrap();
         config.save(file.path()).unwrap();
         let stored = serde_json::from_slice(&std::fs::read(file.path()).unwrap()).unwrap();
-        assert_eq!(as_0_3_reads(&stored), Some(6));
+        assert_eq!(as_0_3_reads(&stored), Some(7));
 
-        Arc::make_mut(&mut config.map).wire_version = 7;
+        Arc::make_mut(&mut config.map).wire_version = 8;
         let upgrading = serde_json::to_value(config.as_seen_by(DEFAULT_TENANT)).unwrap();
-        assert!(upgrading["format"].as_str().unwrap().starts_with("5:"), "0.4.0 reads it");
+        assert!(upgrading["format"].as_str().unwrap().starts_with("6:"), "0.5.0 reads it");
     }
 
     #[test]

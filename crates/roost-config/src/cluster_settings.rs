@@ -79,7 +79,7 @@ impl ClusterConfig {
 
     /// The hosts in a node's file, and those of a removed tenant of its name, were listed for others.
     pub(super) fn close_private_hosts_to_new(&mut self, tenant: &str) {
-        if self.map.wire_8_in_force() {
+        if !self.map.has_skipped_0_5() {
             self.settings.private_hosts.insert(tenant.to_owned(), Vec::new());
         }
     }

@@ -29,7 +29,9 @@ enum Spelling {
 impl ConfigFormat {
     /// An earlier release can return until the upgrade is finished.
     pub fn of(map: &ClusterMap) -> Self {
-        let number = if map.wire_9_in_force() { NEWEST } else { NEWEST - 1 };
+        // 0.5.0 would apply the changes that follow a skip in another way than its peers.
+        let is_past_0_5 = map.wire_9_in_force() || map.skipped_from.is_some();
+        let number = if is_past_0_5 { NEWEST } else { NEWEST - 1 };
         Self { number, is_in_folder: false }
     }
 

@@ -78,10 +78,6 @@ impl ClusterConfig {
             }
             ConfigChange::Map(MapChange::Restore { tenant, stage }) => {
                 ensure!(
-                    self.map.wire_8_in_force(),
-                    "a restore must wait for `roost finish-upgrade`"
-                );
-                ensure!(
                     matches!(stage, Some(Restored::Shut { .. }))
                         || self.unfinished_imports_into(tenant).is_empty(),
                     "an import into `{tenant}` has not ended"

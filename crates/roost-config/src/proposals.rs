@@ -3,7 +3,7 @@
 //! A node must apply all that an earlier release has recorded, so a rule that is newer than its kind of
 //! change belongs here. The ledger takes a change only right after those that it was checked against.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::class_names::belongs_to_nodes;
 use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey};
@@ -19,18 +19,16 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => {
                 self.check_app_change(tenant, change, &next.apps[tenant])?
             }
-            ConfigChange::AddTokenKey(TokenKey { users_only: true, .. })
-            | ConfigChange::LimitTokenKey { .. } => ensure!(
-                self.map.wire_8_in_force(),
-                "until `roost finish-upgrade`, nodes may take a key's `role` claims as Roost's, so a \
-                 key can be added only with --servers"
-            ),
-            ConfigChange::VoidCertificates { .. }
-            | ConfigChange::Set(_)
-            | ConfigChange::AddKeySet(_)
-                if !self.map.wire_8_in_force() =>
+            // These are still applied as the skipped releases applied them.
+            ConfigChange::AddTokenKey(TokenKey { tenant: Some(_), users_only: false, .. })
+                if self.map.has_skipped_0_5() =>
             {
-                anyhow::bail!("this must wait for `roost finish-upgrade`")
+                bail!("a new key for servers must wait for `roost finish-upgrade`")
+            }
+            ConfigChange::SetTenant { name, .. }
+                if self.map.has_skipped_0_5() && !self.tenants.contains_key(name) =>
+            {
+                bail!("a new tenant must wait for `roost finish-upgrade`")
             }
             ConfigChange::Set(setting) => setting.check()?,
             ConfigChange::AddKeySet(set) => self.check_new_key_set(set)?,

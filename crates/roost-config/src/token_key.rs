@@ -5,7 +5,7 @@ use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
 use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::Deserialize;
 
-use super::{ClusterConfig, TokenKey};
+use super::{ClusterConfig, ConfigChange, TokenKey};
 
 impl TokenKey {
     /// Whether it verifies the same tokens, whatever it lets them do.
@@ -17,6 +17,21 @@ impl TokenKey {
 }
 
 impl ClusterConfig {
+    /// Before 0.5.0 every tenant's key signed for servers, so any user with the claim `role: server` was
+    /// one. After a skip, a key keeps that right only if an operator has said so.
+    pub(super) fn limit_unreviewed_keys(&mut self) {
+        if self.map.skipped_from.is_none() || !self.map.has_skipped_0_5() {
+            return;
+        }
+        let reviewed = Vec::from_iter(self.changes_after(0).iter().filter_map(|it| match it {
+            ConfigChange::LimitTokenKey { id, .. } => Some(id.clone()),
+            _ => None,
+        }));
+        for key in self.token_keys.iter_mut().filter(|key| key.tenant.is_some()) {
+            key.users_only |= !reviewed.contains(&key.id);
+        }
+    }
+
     pub(super) fn limit_token_key(&mut self, id: &str, users_only: bool) -> anyhow::Result<()> {
         let key = self.token_keys.iter_mut().find(|key| key.id == id && key.tenant.is_some());
         key.with_context(|| format!("no tenant has a key with the id {id:?}"))?.users_only =

@@ -320,7 +320,7 @@ impl Node {
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
         self.snapshots.publish_time(&self.cx);
         self.out.hand_over(outputs);
-        let is_told = self.cx.map.wire_8_in_force() && !Bug::UnstampedPeers.is_planted();
+        let is_told = !Bug::UnstampedPeers.is_planted();
         let stamp = Some(self.cx.stamp).filter(|it| it.is_running() && is_told);
         let outgoing = self.router.drain_outgoing();
         outputs.extend(outgoing.map(|(to, message)| Output::Send(to, message.with_stamp(stamp))));

@@ -5,8 +5,7 @@ use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
-use roost_config::{ClusterConfig, NodeFolder};
+use roost_config::NodeFolder;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::Input;
 use roost_core::storage::SyncMark;
@@ -16,7 +15,6 @@ use roost_process::descriptors::Descriptors;
 use roost_process::random::random;
 use roost_process::startup::Barred;
 use roost_process::{listen, side_thread, startup};
-use roost_sdk::old_sdk::OldSdk;
 use roost_sdk::{App, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, timeout_at};
@@ -28,7 +26,7 @@ use crate::exec::Exec;
 use crate::exec::blocks::Blocks;
 use crate::exec::build::Build;
 use crate::exec::crash::Crashes;
-use crate::exec::releases::{Releases, tenants_with_old_sdk};
+use crate::exec::releases::Releases;
 use crate::front::http::renewal;
 use crate::front::{Front, http};
 use crate::hub::Hub;
@@ -58,7 +56,6 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .event_interval(TASKS_PER_ROUND)
         .max_blocking_threads(side_thread::BLOCKING_THREADS)
         .build()?;
-    runtime.block_on(check_deployed_apps(&folder)).map_err(Barred)?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let blocks = Blocks::load(&folder, &build.name);
     let mut crashes = Crashes::handle(&folder, &build.name, &blocks)?;
@@ -74,23 +71,6 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     driver::drive(runtime, driver)?;
     crashes.restart_if_due()?;
     build.refusal().map_or(Ok(()), |misfit| Err(Barred(misfit.into()).into()))
-}
-
-/// An app with an old SDK would stop wherever this node leads, though older nodes still serve it. With none
-/// of those running, the node must start, or nobody could deploy the app again.
-async fn check_deployed_apps(folder: &NodeFolder) -> anyhow::Result<()> {
-    let stopped = |config: &ClusterConfig| tenants_with_old_sdk(&folder.path_of(""), config);
-    if folder.config().map.wire_8_in_force() || stopped(&folder.config()).is_empty() {
-        return Ok(());
-    }
-    // The app may have been deployed again while this node was down.
-    let tenants = link::config_of_older_peer(folder).await.map_or(Vec::new(), |it| stopped(&it));
-    ensure!(
-        tenants.is_empty(),
-        "this release cannot run the app of `{}`: {OldSdk}",
-        tenants.join("`, `")
-    );
-    Ok(())
 }
 
 fn log_panic(panic: &PanicHookInfo<'_>) {

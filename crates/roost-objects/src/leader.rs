@@ -163,8 +163,8 @@ impl LeaderState {
             self.alarms.survey.wake_at(),
             self.lifespans.wake_at(),
             self.tasks.wake_at(),
-            self.old_asks.wake_at(cx),
-            self.old_timers.wake_at(cx),
+            self.old_asks.wake_at(),
+            self.old_timers.wake_at(),
         ];
         let background = [
             (Job::Alarms, queued(RunQueue::Alarms).or(alarm)),

@@ -92,7 +92,7 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.rows.restored_from()
     }
 
-    /// Whether every node has this release of Roost or a later one, for good. `is_upgraded_to(0, 5)`
+    /// Whether every node has this release of Roost or a later one, for good. `is_upgraded_to(0, 6)`
     /// turns true at the `roost finish-upgrade` that ends the upgrade to 0.5, and stays so.
     pub fn is_upgraded_to(&self, major: u16, minor: u16) -> bool {
         self.draft.guard.gaps().is_upgraded_to(major, minor)

@@ -225,6 +225,16 @@ impl Sim {
         sim
     }
 
+    /// A cluster of release 0.4.0 whose folders have been upgraded, before `finish-upgrade`.
+    pub fn after_skip(seed: Seed, topology: &Topology) -> Self {
+        let mut map = ClusterMap::found(topology, 1);
+        map.wire_version = 7;
+        map.skip_to_oldest_wire_version();
+        let mut sim = Self::founded_at(Duration::ZERO, seed, map, 0);
+        sim.wait_until_healthy();
+        sim
+    }
+
     /// Ends this cluster. After `wait`, another is founded with the same payment server.
     pub fn into_successor(mut self, topology: &Topology, wait: Duration) -> Self {
         let map = ClusterMap::found(topology, 1);

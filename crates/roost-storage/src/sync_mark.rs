@@ -27,7 +27,7 @@ impl SyncMark {
     /// A mark that does not hold must be erased before the node runs, or it could hold again for a
     /// disk that is put back. Release 0.4.0 would not erase it.
     pub fn holds_for(&self, disk: &Disk, map: &ClusterMap) -> bool {
-        map.wire_8_in_force()
+        !map.has_skipped_0_5()
             && (self.frame.is_in(&disk.segments) || Bug::UncheckedMark.is_planted())
     }
 

@@ -132,7 +132,11 @@ pub enum Bug {
     ErasedWhileOwed,
     /// An object keeps no record of its asks.
     ForgottenAsks,
-    /// An answer leaves the record of its ask behind.
+    /// Nor does it mark its mail, so its rows are as release 0.4.0 left them.
+    AsksOf0_4,
+    /// An import keeps cancelled timers, so its rows are as release 0.3.0 left them.
+    TimersOf0_3,
+    /// An answer leaves an unsure record of its ask behind, as in an upgrade from release 0.4.0.
     KeptAsks,
     /// A deadline passes the timers that a late turn has set.
     ForgottenSteps,
@@ -152,6 +156,11 @@ impl Bug {
     #[cfg(debug_assertions)]
     pub fn plant(self) {
         PLANTED.set(Some(self));
+    }
+
+    #[cfg(debug_assertions)]
+    pub fn uproot() {
+        PLANTED.set(None);
     }
 
     #[cfg(debug_assertions)]

@@ -217,10 +217,6 @@ impl PaymentAudit {
         let Some(mut progress) = self.progress.get() else { return };
         let Some(listing) = progress.listing.take_if(|it| it.serial == serial) else { return };
         (progress.listing, progress.error) = match outcome {
-            // A hall on a node of Roost 0.4 could not answer.
-            _ if !turn.is_upgraded_to(0, 5) => {
-                (Some(listing.resumed_after(turn, LIST_AGAIN_AFTER)), None)
-            }
             Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) => {
                 progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges, &refunded);
                 (listing.after_page(turn, next), None)

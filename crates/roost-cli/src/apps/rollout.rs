@@ -139,9 +139,7 @@ impl Rollout<'_> {
     fn change(&self, config: &ClusterConfig, description: &Description) -> Result<AppChange> {
         let Self { tenant, ref bundle, percent, purpose } = *self;
         let is_rollback = purpose == Purpose::Rollback;
-        let precedes_import = purpose == Purpose::Import
-            && config.map.wire_8_in_force()
-            && !config.map.refuses_clients(tenant);
+        let precedes_import = purpose == Purpose::Import && !config.map.refuses_clients(tenant);
         let TenantApp { deploy: after, shapes, .. } =
             config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
@@ -160,7 +158,7 @@ impl Rollout<'_> {
                 .into(),
             )
         };
-        let description = config.recordable(description);
+        let description = description.clone();
         // With its keys, a release would be another build to a record that 0.3.0 made.
         let keyless = description.without_keys();
         let is_of_0_3 = shapes.has_details_of(&keyless);

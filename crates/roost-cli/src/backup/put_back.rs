@@ -128,7 +128,6 @@ impl PutBack {
             .with_context(|| {
                 format!("{NOTHING_CHANGED}: the backup of {time} has no data of {name}")
             })?;
-        require_finished_upgrade(&remote.config).context(NOTHING_CHANGED)?;
         remote.config.require_tenant(&name.tenant).context(NOTHING_CHANGED)?;
         if !is_deployed {
             require_compiled_in(&remote.config, &name.tenant, &name.class)
@@ -190,16 +189,6 @@ impl PutBack {
         println!("{name} has its data of {time}, at version {version}.");
         Ok(())
     }
-}
-
-/// A node of release 0.4 would neither keep a restored tenant shut nor tell an object that it was put back.
-pub fn require_finished_upgrade(config: &ClusterConfig) -> Result<()> {
-    ensure!(
-        config.map.wire_8_in_force(),
-        "this cluster has yet to finish its upgrade. Run `roost finish-upgrade` first, or use a \
-         cluster that this release has founded"
-    );
-    Ok(())
 }
 
 /// The owner would refuse the record's confinement too, but only after other objects were in.

@@ -26,8 +26,6 @@ struct Description {
     nodes: Vec<Node>,
     /// Also true under `roost dev`.
     test_bed: bool,
-    /// Release 0.4.0 does not say, and reads none under `roost dev`.
-    #[serde(default)]
     reads_tokens: bool,
 }
 

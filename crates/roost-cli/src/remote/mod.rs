@@ -33,7 +33,7 @@ const AGREED_CHARTER: &str = "/v1/admin/charter/agreed";
 pub fn require_recent(config: &ClusterConfig) -> Result<()> {
     ensure!(
         config.map.wire_version >= OLDEST_WIRE_VERSION,
-        "this cluster has not finished its upgrade to Roost 0.4.0. Use that release until you have run \
+        "this cluster has not finished its upgrade to Roost 0.5.0. Use that release until you have run \
          its `roost finish-upgrade`"
     );
     Ok(())
@@ -126,7 +126,7 @@ impl Remote {
     /// Changes the configuration, and has every running node take that up. The others hear it from
     /// their peers once they are back.
     pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
-        let mut proposal = Proposal { after: 0, change, reviews_keys: true };
+        let mut proposal = Proposal { after: 0, change };
         let client = self.client()?;
         loop {
             proposal.after = self.config.change_count();

@@ -74,7 +74,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
             let file = file.expect("it is required");
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
             let key = TokenKey { audience: Some(audience), issuer, users_only: !servers, ..key };
-            propose_checked(&mut remote, ConfigChange::AddTokenKey(key)).await?;
+            remote.propose(ConfigChange::AddTokenKey(key)).await?;
         }
         Action::Set { id, servers } => limit(&mut remote, id, servers != Some(true)).await?,
         Action::Remove { id, tenant } if tenant.is_some() || has_had_set(&remote, &id) => {
@@ -109,7 +109,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
 
 async fn add_set(remote: &mut Remote, set: KeySet) -> Result<()> {
     if !remote.config.key_sets.contains(&set) {
-        propose_checked(remote, ConfigChange::AddKeySet(set)).await?;
+        remote.propose(ConfigChange::AddKeySet(set)).await?;
     }
     Ok(())
 }
@@ -138,16 +138,10 @@ async fn remove_set(remote: &mut Remote, tenant: Option<String>, url: String) ->
     withdraw(remote, ConfigChange::RemoveKeySet { tenant, url }, is_there).await
 }
 
-pub async fn limit(remote: &mut Remote, id: String, users_only: bool) -> Result<()> {
-    propose_checked(remote, ConfigChange::LimitTokenKey { id, users_only }).await?;
+async fn limit(remote: &mut Remote, id: String, users_only: bool) -> Result<()> {
+    remote.propose(ConfigChange::LimitTokenKey { id, users_only }).await?;
     let heard = remote.tell_every_node().await;
     heard.context("the change is recorded, but is not in force everywhere; run it again")
-}
-
-/// A node of 0.4.0 would drop `users_only` unseen, and record a key that signs for servers.
-async fn propose_checked(remote: &mut Remote, change: ConfigChange) -> Result<()> {
-    remote.config.with_proposal(&change)?;
-    remote.propose(change).await
 }
 
 fn own_key(remote: &Remote) -> Option<String> {

@@ -119,6 +119,13 @@ impl StoppedNode {
             lines.push(format!("The app of `{tenant}` will get 503, since {OldSdk}."));
         }
         for key in &self.config.token_keys {
+            if key.tenant.is_some() {
+                lines.push(format!(
+                    "The key {0:?} will sign for users only. If servers rely on it, run \
+                     `roost key set {0:?} --servers yes` after the start.",
+                    key.id
+                ));
+            }
             if self.config.required_audience(key) != key.audience.as_deref() {
                 lines.push(format!(
                     "Tokens of the key {:?} will be refused unless their `aud` has \

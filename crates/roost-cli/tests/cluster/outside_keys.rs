@@ -66,34 +66,32 @@ async fn a_sign_in_services_own_claims_give_no_right_and_shut_nobody_out() {
 }
 
 #[tokio::test]
-async fn a_key_from_before_the_upgrade_goes_on_signing_for_servers_only_if_it_is_named() {
-    let mut cluster = Cluster::empty();
-    cluster.init().await;
+async fn a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so() {
+    let mut cluster = Cluster::production().await;
+    make_hall(&cluster).await;
+    let [own, outside, late] = ["own", "sso", "late"].map(Service::new);
+    for service in [&own, &outside] {
+        assert_eq!(service.register(&cluster, &["--servers"]).await, None);
+    }
+    cluster.end(&NYC, rustix::process::Signal::TERM).await;
     for path in NYC.map(|name| cluster.dir().join(name).join("charter.json")) {
         let mut config: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
         config["map"]["wire_version"] = 7.into();
         fs::write(path, config.to_string()).unwrap();
     }
+    let notice = cluster.roost(&["upgrade-folder"]).await.error();
+    assert!(notice.contains(r#"`roost key set "sso" --servers yes`"#), "{notice}");
+    cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
     cluster.start(&NYC);
     cluster.renew_token().await;
     cluster.until_healthy(&NYC).await;
-    make_hall(&cluster).await;
-    let [own, outside] = ["own", "sso"].map(Service::new);
-    assert!(outside.register(&cluster, &[]).await.unwrap().contains("finish-upgrade"));
-    for service in [&own, &outside] {
-        assert_eq!(service.register(&cluster, &["--servers"]).await, None);
-    }
 
-    let finish = ["finish-upgrade", "--servers", "own"];
-    let doubt = cluster.roost(&finish).await.error();
-    assert!(doubt.contains("--servers sso") && !doubt.contains("--servers own"), "{doubt}");
     let server = || json!({"role": "server"});
-    assert_eq!(outside.statuses(&mut cluster, server()).await, AS_SERVER, "nothing has changed");
-    cluster.roost(&[&finish[..], &["--accept", "keys-for-users-only"]].concat()).await.ok();
+    assert_eq!(outside.statuses(&mut cluster, server()).await, AS_USER);
+    cluster.roost(&["key", "set", "own", "--servers", "yes"]).await.ok();
+    assert!(late.register(&cluster, &["--servers"]).await.unwrap().contains("finish-upgrade"));
+    assert_eq!(late.register(&cluster, &[]).await, None);
     cluster.roost(&["finish-upgrade"]).await.ok();
     assert_eq!(outside.statuses(&mut cluster, server()).await, AS_USER);
     assert_eq!(own.statuses(&mut cluster, server()).await, AS_SERVER);
-
-    let too_late = cluster.roost(&["finish-upgrade", "--servers", "sso"]).await.error();
-    assert!(too_late.contains("roost key set sso --servers yes"), "{too_late}");
 }

@@ -141,9 +141,7 @@ impl Balance {
         let can_be_relieved = self.calm().next().is_some();
         let report = self.lateness.review(cx, cx.now.instant - self.reviewed, can_be_relieved);
         for node in nearby(cx).filter(|&it| self.lateness.should_tell(it)) {
-            if cx.map.wire_8_in_force() {
-                out.post(Address::Node(node), Message::Lateness(report));
-            }
+            out.post(Address::Node(node), Message::Lateness(report));
         }
     }
 

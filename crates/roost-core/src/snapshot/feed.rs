@@ -148,7 +148,7 @@ impl Feed {
                     },
                 ),
             };
-            let message = SnapshotMessage::news(&cx.map, object.clone(), news);
+            let message = SnapshotMessage::news(object.clone(), news);
             out.post_snapshot(cx, Address::Node(*node), message);
         }
     }

@@ -224,9 +224,7 @@ impl Snapshots {
             (_, SnapshotMessage::Subscribe(request)) => {
                 self.keeper.post(now, KeeperMail::Subscribe(request))
             }
-            (_, SnapshotMessage::News { object, news }) => {
-                self.keeper.post(now, KeeperMail::News(object, news))
-            }
+            (_, SnapshotMessage::News { .. }) => {} // No release since 0.4.0 sends it so.
             (_, SnapshotMessage::PackedNews(news)) => {
                 self.keeper.post(now, KeeperMail::PackedNews(news))
             }

@@ -438,7 +438,7 @@ impl Outflow {
 
     /// Gives the batch with the node that it goes to first.
     pub fn address(&mut self, cx: &Context, batch: StreamBatch) -> (NodeId, StreamMessage) {
-        let message = batch.pack(&cx.map);
+        let message = batch.pack();
         let is_direct = self.way.is_direct(cx.now.instant, message.bytes(), message.is_urgent());
         (if is_direct { self.holder } else { self.distributor }, message)
     }

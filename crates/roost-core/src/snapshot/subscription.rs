@@ -257,7 +257,7 @@ impl Subscription {
 
     /// What to tell whoever feeds it.
     pub fn item(&mut self, cx: &Context, room_bytes: usize) -> InventoryItem {
-        self.asked_bytes = if self.awaits_quote(cx) { Some(0) } else { self.ask(room_bytes) };
+        self.asked_bytes = if self.awaits_quote() { Some(0) } else { self.ask(room_bytes) };
         let owes_outline = std::mem::take(&mut self.owes_outline);
         let position = self.copy.as_ref().map(|copy| {
             let outline = owes_outline.then(|| copy.outline(cx.scheduler.limits.page_bytes));
@@ -273,9 +273,9 @@ impl Subscription {
     }
 
     /// A copy that would only save the way to its holder is not begun until its cost is known.
-    fn awaits_quote(&self, cx: &Context) -> bool {
+    fn awaits_quote(&self) -> bool {
         let is_for_reads = self.stream.is_none() && !self.is_watched;
-        is_for_reads && self.copy.is_none() && !self.has_quote && cx.map.wire_8_in_force()
+        is_for_reads && self.copy.is_none() && !self.has_quote
     }
 
     /// As a holder, for a node that wants no rows.
@@ -285,9 +285,9 @@ impl Subscription {
         self.copy.as_ref().map(|copy| self.demand.cost(copy.bytes)).unwrap_or_default()
     }
 
-    /// Whether its holder has nothing to hear. One of release 0.4.0 cannot be told to stop.
-    pub fn has_declined(&self, cx: &Context) -> bool {
-        self.is_refusing() && (self.asked_bytes == Some(0) || !cx.map.wire_8_in_force())
+    /// Whether its holder has nothing to hear.
+    pub fn has_declined(&self) -> bool {
+        self.is_refusing() && self.asked_bytes == Some(0)
     }
 
     fn ask(&self, room_bytes: usize) -> Option<usize> {

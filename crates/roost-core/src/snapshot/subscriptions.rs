@@ -189,7 +189,7 @@ impl Subscriptions {
         let (object, from) = (request.item.object.clone(), request.from);
         if request.item.budget_bytes == Some(0) {
             let cost = self.get(&object).map(|it| it.quote_for(cx.now.instant, from));
-            let quote = SnapshotMessage::news(&cx.map, object, cost.unwrap_or_default().quote());
+            let quote = SnapshotMessage::news(object, cost.unwrap_or_default().quote());
             return out.post_snapshot(cx, Address::Node(from), quote);
         }
         let subscription = self.open(cx.now.instant, &object, request.location);
@@ -414,7 +414,7 @@ impl Subscriptions {
         self.attach(cx, object, holder.is_none().then_some(shard));
         let subscription = self.by_object.get_mut(object).expect("it was just attached");
         match holder {
-            Some(_) if subscription.has_declined(cx) => {}
+            Some(_) if subscription.has_declined() => {}
             Some(holder) => {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: stamp_now(cx), item, location };

@@ -118,7 +118,7 @@ async fn change(
     {
         let mut change = change.clone();
         if let AppChange::Deploy(deploy) = &mut change {
-            deploy.author = match caller.filter(|_| config.map.wire_8_in_force()) {
+            deploy.author = match caller {
                 Some(Caller::Server(name)) => {
                     Some(Author { name: name.clone(), at: clock::wall() })
                 }

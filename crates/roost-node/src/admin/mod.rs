@@ -23,7 +23,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use http::Method;
 use roost_config::{ClusterConfig, ConfigChange, SYSTEM_TENANT, check_new_key};
-use roost_core::cluster::{MapChange, NodeState};
+use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use rustix::process::{Signal, getpid, kill_process};
@@ -44,9 +44,6 @@ pub struct Proposal {
     pub after: usize,
     #[serde(rename = "amendment")]
     pub change: ConfigChange,
-    /// Its sender asks what each tenant's key signs for as it finishes an upgrade. That of 0.4.0 does not.
-    #[serde(default)]
-    pub reviews_keys: bool,
 }
 
 /// A joining node's identity, which only its join token unseals.
@@ -240,15 +237,7 @@ fn require_addressee(node: &Control, query: Option<&str>) -> Result<(), Problem>
 }
 
 async fn propose(node: &Control, proposal: Proposal) -> Result<(), Problem> {
-    let Proposal { after, change, reviews_keys } = proposal;
-    if !reviews_keys
-        && change == ConfigChange::Map(MapChange::RaiseWireVersion(8))
-        && node.folder().config().token_keys.iter().any(|key| key.tenant.is_some())
-    {
-        let detail = "tenants' keys would all go on signing for servers: \
-                      use the new release's `roost finish-upgrade`";
-        return Err(Problem::new(422, "bad_amendment", detail));
-    }
+    let Proposal { after, change } = proposal;
     if let ConfigChange::AddTokenKey(key) = &change {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
                       or its `use`, `alg` or `key_ops` says that it is for something else";

@@ -66,10 +66,7 @@ pub(super) async fn load(node: &Control, tenant: &str, bundle: Bundle) -> LoadSt
     match timeout(LOAD_WAIT, release_loading::load(node, tenant, &bundle)).await {
         Ok(Ok(loaded)) => match loaded.runnable() {
             Ok(app) => LoadState::Loaded(app.description().into()),
-            Err(_) if node.folder().glance().map.wire_8_in_force() => {
-                LoadState::OldSdk(loaded.declared.description().into())
-            }
-            Err(why) => LoadState::Failed(why),
+            Err(_) => LoadState::OldSdk(loaded.declared.description().into()),
         },
         Ok(Err(why)) => LoadState::Failed(why),
         Err(_) => LoadState::Loading,

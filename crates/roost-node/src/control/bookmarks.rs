@@ -72,9 +72,6 @@ pub(crate) async fn serve(
     (tenant, caller): (&str, &str),
     Order { name, new }: Order,
 ) -> Result<Reading, Problem> {
-    if !node.map().wire_8_in_force() {
-        return Err(Problem::new(409, "upgrading", "this must wait for `roost finish-upgrade`"));
-    }
     let object = ObjectKey::new(SYSTEM_TENANT, KeptBookmark::NAME, &format!("{tenant}.{name}"));
     let object = object.map_err(|why| Problem::new(422, "bad_name", why))?;
     let args = json!({"new": new});

@@ -47,10 +47,9 @@ pub(super) async fn keep_set(node: Control) {
     }
 }
 
-/// A node of 0.4.0 could not run such a timer, and an import overwrites no object.
+/// An import overwrites no object.
 fn may_run(config: &ClusterConfig, tenant: &str) -> bool {
-    config.map.wire_8_in_force()
-        && config.tenants.contains_key(tenant)
+    config.tenants.contains_key(tenant)
         && !config.apps[tenant].awaits_import
         && !config.map.refuses_clients(tenant)
 }

@@ -67,8 +67,8 @@ pub struct Destination<'a> {
     /// For those that end a gap.
     one_urgent_base: Semaphore,
     cut_noted_at: Cell<Option<Instant>>,
-    /// Whether the upgrade was finished when this node last indexed the store's erasures.
-    indexed_when_upgraded: Cell<Option<bool>>,
+    /// Whether this node has indexed the store's erasures.
+    has_indexed: Cell<bool>,
 }
 
 impl<'a> Destination<'a> {
@@ -87,7 +87,7 @@ impl<'a> Destination<'a> {
             one_routine_base: Semaphore::new(1),
             one_urgent_base: Semaphore::new(1),
             cut_noted_at: Cell::default(),
-            indexed_when_upgraded: Cell::default(),
+            has_indexed: Cell::default(),
         }
     }
 
@@ -378,11 +378,10 @@ impl LedShard<'_> {
         }
         let renewal = async {
             archive.renew_if_due(clock::wall().into(), plan.keep, || config.charter()).await?;
-            // The command of 0.4.0 writes no index, and can run until the upgrade is finished.
-            let is_upgraded = Some(config.map.wire_8_in_force());
-            if self.to.indexed_when_upgraded.get() != is_upgraded {
+            // The command of 0.4.0 wrote no index of its erasures.
+            if !self.to.has_indexed.get() {
                 archive.add_erasures(ErasureFiles(Vec::new())).await?;
-                self.to.indexed_when_upgraded.set(is_upgraded);
+                self.to.has_indexed.set(true);
             }
             anyhow::Ok(())
         };

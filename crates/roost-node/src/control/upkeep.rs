@@ -97,7 +97,7 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
         }
         let attempt = async {
             let has_succeeded = if is_current {
-                let application = ConfigChange::RecordDeploy(config.recordable(&build.description));
+                let application = ConfigChange::RecordDeploy(build.description.clone());
                 propose_after(node, &config, application).await
             } else {
                 is_current = ledger::refresh(node).await.is_ok();
@@ -114,24 +114,17 @@ async fn submit_build(node: &Control) -> Result<(), Misfit> {
 
 /// A build that an earlier release of Roost admitted adds what that did not record of it.
 async fn submit_details(node: Control) {
-    let mut configs = node.folder().configs();
     loop {
-        let config = configs.borrow_and_update().clone();
-        let (shapes, build) = (&config.shapes, config.recordable(&node.exec.build.description));
-        let is_recorded = shapes.has_details_of(&build)
-            && shapes.has_restrictions_of(&build)
-            && shapes.has_results_of(&build);
-        if !is_recorded {
-            if !propose_after(&node, &config, ConfigChange::RecordRunning(build)).await {
-                sleep(Duration::from_millis(fastrand::u64(50..500))).await;
-            }
-            continue;
-        }
-        // Its results can be recorded only after `finish-upgrade`.
-        if config.map.wire_8_in_force()
-            || configs.wait_for(|it| it.map.wire_8_in_force()).await.is_err()
+        let config = node.folder().config();
+        let (shapes, build) = (&config.shapes, &node.exec.build.description);
+        if shapes.has_details_of(build)
+            && shapes.has_restrictions_of(build)
+            && shapes.has_results_of(build)
         {
             return;
+        }
+        if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
+            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
         }
     }
 }

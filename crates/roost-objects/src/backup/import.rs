@@ -238,7 +238,7 @@ pub(super) fn begin_life(txn: &mut Txn<'_>, object: &Object) {
         let name = xxh3_64(&codec::encode(&(txn.cx.incarnation, object.header.version)));
         let (map, tenant) = (&txn.cx.map, object.key.tenant());
         let is_shut = matches!(map.restored(tenant), Some(Restored::Shut { .. }));
-        let lives = lives::followed_by(earlier, name, !is_shut && map.wire_8_in_force());
+        let lives = lives::followed_by(earlier, name, !is_shut);
         txn.write(&object.space, Patch::default().with(LIVES_ROW.into(), &lives));
     }
 }

@@ -183,7 +183,6 @@ impl ChannelAudit {
         let map = &txn.cx.map;
         if self.service_noted.as_ref().is_some_and(|it| txn.log().serves_as(it))
             || txn.log().withheld().is_some()
-            || !map.wire_8_in_force()
             || map.awaits_enlistment(txn.shard)
         {
             return;

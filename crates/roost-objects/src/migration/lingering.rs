@@ -78,15 +78,13 @@ impl Migrations<'_, '_> {
         }
         let now = self.txn.cx.now.instant;
         self.attempts.forget_in_time(now, key);
-        if self.txn.cx.map.wire_8_in_force() {
-            let mut all = remains_of(&self.txn.space(&LINGERING), key);
-            if all.is_empty() {
-                self.state.lingering.0.insert((now + REVIEW_EVERY, key.clone()));
-            }
-            all.push(Remains { sites: sites.to_vec(), record, last: None });
-            count_confinement(self.txn, sites, 1);
-            self.store_remains(key, &all);
+        let mut all = remains_of(&self.txn.space(&LINGERING), key);
+        if all.is_empty() {
+            self.state.lingering.0.insert((now + REVIEW_EVERY, key.clone()));
         }
+        all.push(Remains { sites: sites.to_vec(), record, last: None });
+        count_confinement(self.txn, sites, 1);
+        self.store_remains(key, &all);
     }
 
     /// A deleted object would take the answers under its keys along, wherever it moved.

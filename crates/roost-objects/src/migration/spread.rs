@@ -58,7 +58,7 @@ impl Migrations<'_, '_> {
     fn tell_neighbours(&mut self) {
         let cx = &*self.txn.cx;
         let spots = self.budget.lock().hot_spots.take_report(cx.now.instant, &cx.map, cx.me);
-        if let Some(spots) = spots.filter(|_| cx.map.wire_8_in_force()) {
+        if let Some(spots) = spots {
             let sites =
                 cx.map.neighbourhood(cx.site()).filter(|&it| cx.map.is_nearby(cx.site(), it));
             let nodes = sites.flat_map(|site| &cx.map.site(site).nodes).filter(|&&it| it != cx.me);
@@ -66,11 +66,10 @@ impl Migrations<'_, '_> {
         }
     }
 
-    /// Release 0.4.0 would send it back to its lane. One that is about to follow its users waits for that.
+    /// One that is about to follow its users waits for that.
     fn may_spread(&self, object: &Object) -> bool {
         let cx = &self.txn.cx;
-        cx.map.wire_8_in_force()
-            && object.life == Life::Here
+        object.life == Life::Here
             && cx.map.shard(self.txn.shard).anchor == cx.me
             && !self.txn.is_wide()
             && !cx.map.keeps_wide(&object.key)

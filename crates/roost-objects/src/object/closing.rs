@@ -79,7 +79,7 @@ impl Closing {
     /// A gateway tries again after the one, and passes the other on at once.
     pub fn problem(&self, cx: &Context) -> Problem {
         let is_long = cx.now.instant - self.began >= WAITED_OUT_BY_CALLS;
-        if is_long && cx.map.wire_8_in_force() { Problem::Closing } else { Problem::Unavailable }
+        if is_long { Problem::Closing } else { Problem::Unavailable }
     }
 
     pub fn is_waiting(&self) -> bool {

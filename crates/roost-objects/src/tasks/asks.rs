@@ -1,12 +1,9 @@
 //! An object's record of the asks that have yet to be answered, for which its deadlines wait.
 //!
 //! Each has a row, named by its receiver and by the lineage that its reply will have. Release 0.4.0
-//! neither writes nor removes such rows. So mail that it may have sent counts as an ask until it is
-//! acknowledged, and a row that it may have left behind is *unsure*. Until `finish-upgrade` that counts
-//! for a time. From then on it counts until its receiver says that it owes nothing, and receivers tell
-//! of the asks that have no row (`old_asks`).
-
-use std::time::Duration;
+//! neither wrote nor removed such rows. So mail that it sent counts as an ask until it is acknowledged,
+//! and a row that it may have left behind is *unsure*. That counts until its receiver says that it owes
+//! nothing, and receivers tell of the asks that have no row (`old_asks`).
 
 use bytes::Bytes;
 use roost_api::failed::NEVER;
@@ -29,9 +26,6 @@ use crate::rows::{
     all_under, decode, row,
 };
 
-/// How long an unsure ask is waited for, while its receiver cannot be asked about it.
-const UNSURE_ASK_LIFETIME: Duration = Duration::from_hours(1);
-
 /// An object that awaits more receivers than this waits until there are fewer.
 const RECEIVERS_SEARCHED: usize = 256;
 
@@ -39,7 +33,7 @@ fn asked_prefix(receiver: &ObjectKey) -> Bytes {
     row(&[ASKED, receiver.as_bytes(), &[0]])
 }
 
-/// Its value is [`NEVER`], or else the ask is unsure, and that is the time until which it counts.
+/// Its value is [`NEVER`], or else the ask is unsure.
 pub fn asked_row(receiver: &ObjectKey, reply: Lineage) -> Bytes {
     row(&[&asked_prefix(receiver), &reply.name()])
 }
@@ -85,16 +79,14 @@ pub fn ask_in(
 impl Tasks<'_, '_> {
     /// The value of an [`AWAITED`] row. Unless it is empty, every ask to that receiver has its row.
     pub(super) fn awaited_mark(&self) -> Bytes {
-        if self.txn.cx.map.wire_8_in_force() { Bytes::from_static(&[1]) } else { Bytes::new() }
+        if Bug::AsksOf0_4.is_planted() { Bytes::new() } else { Bytes::from_static(&[1]) }
     }
 
     pub(super) fn record_if_ask(&mut self, object: &Object, to: &ObjectKey, item: &MailItem) {
         let Some(reply) = item.lineage_of_reply_to_it() else { return };
-        let until = match self.txn.cx.map.wire_8_in_force() {
-            true => NEVER,
-            false => object.time(self.txn.cx.now.wall) + UNSURE_ASK_LIFETIME,
-        };
-        if !Bug::ForgottenAsks.is_planted() {
+        // Release 0.5.0 wrote an unsure row for as long as it ran beside 0.4.0.
+        let until = if Bug::KeptAsks.is_planted() { Timestamp::default() } else { NEVER };
+        if !Bug::ForgottenAsks.is_planted() && !Bug::AsksOf0_4.is_planted() {
             self.txn.put(&object.space, asked_row(to, reply), &until);
         }
     }
@@ -118,7 +110,7 @@ impl Tasks<'_, '_> {
 
     /// The batch that `by` has just handled may have had asks with no rows.
     pub(super) fn doubt_acknowledged_asks(&mut self, object: &Object, by: &ObjectKey) {
-        if self.txn.cx.map.wire_8_in_force() && self.may_have_unrecorded_asks(object, by) {
+        if self.may_have_unrecorded_asks(object, by) && !Bug::AsksOf0_4.is_planted() {
             self.on_owed(object, by, &[Lineage::from_name(&"any ask")]);
         }
     }
@@ -162,17 +154,9 @@ impl Tasks<'_, '_> {
     pub(super) fn find_open_ask(&mut self, object: &Object) -> Finding {
         let first = self.txn.space(&object.space).under(ASKED, None, 1).pop();
         if let Some((row, until)) = first {
-            let (until, time) = (decode::<Timestamp>(&until), object.time(self.txn.cx.now.wall));
             let receiver = receiver_of_ask(&row).expect("the row names an object");
-            if !self.txn.cx.map.wire_8_in_force() && until <= time {
-                self.txn.remove(&object.space, row);
-                return Finding::Unknown;
-            }
             // Only once it has handled them all does the receiver know of every ask.
-            if self.txn.cx.map.wire_8_in_force()
-                && until != NEVER
-                && !self.awaits(object, &receiver)
-            {
+            if decode::<Timestamp>(&until) != NEVER && !self.awaits(object, &receiver) {
                 self.dispatch(&receiver, MailContents::WhatIsOwed(self.sender(object)));
             }
             return Finding::Found(Unfinished::AnswerFrom(receiver));
@@ -183,6 +167,7 @@ impl Tasks<'_, '_> {
         let mut unsure = awaited.into_iter().filter(|(_, mark)| mark.is_empty() || is_cut_short);
         match unsure.find_map(|(row, _)| row.slice(AWAITED.len()..).try_into().ok()) {
             Some(receiver) => Finding::Found(Unfinished::AnswerFrom(receiver)),
+            None if self.txn.cx.map.has_skipped_0_5() => Finding::Found(Unfinished::Upgrade),
             None => Finding::Nothing,
         }
     }

@@ -96,7 +96,7 @@ impl Tasks<'_, '_> {
         self.state.closings.plan(&object.key, closing, Some(now.instant + wait));
     }
 
-    /// Says whether it wrote anything. Release 0.4.0 would never take the record off the list.
+    /// Says whether it wrote anything.
     fn list_deadline(
         &mut self,
         object: &mut Object,
@@ -105,7 +105,7 @@ impl Tasks<'_, '_> {
     ) -> bool {
         let cx = &self.txn.cx;
         let is_long = cx.now.instant - closing.began >= LISTED_AFTER;
-        if !is_long || matches!(work, Unfinished::Step) || !cx.map.wire_8_in_force() {
+        if !is_long || matches!(work, Unfinished::Step) {
             return false;
         }
         let error = format!("the object is closing, and waits for {}", self.describe(object, work));
@@ -172,9 +172,7 @@ impl Tasks<'_, '_> {
         }
         let mut history =
             self.history_after(object, id.serial, &Failure::BadArguments(IS_CLOSING.into()));
-        if self.txn.cx.map.wire_8_in_force() {
-            history.cause = Cause::Closing;
-        }
+        history.cause = Cause::Closing;
         let next = TaskId { due: object.time(self.txn.cx.now.wall) + backoff(history.tries), ..id };
         let (name, from) = (message.call.method.clone(), Some(from.clone()));
         let work =

@@ -1,7 +1,7 @@
 //! Finds the asks that release 0.4.0 sent, of which only their receivers know, and tells their askers.
 //!
-//! Each shard walks its objects once after the upgrade, and `finish-upgrade` waits for all of them. An
-//! object that moves in is looked at as it comes.
+//! Each shard walks its objects once after the upgrade, and `finish-upgrade` waits for all of them.
+//! Until then no deadline passes. An object that moves in is looked at as it comes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Excluded;
@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_raft::Leader;
 use roost_storage::{Space, SpaceView};
-use roost_types::Context;
 use roost_types::background::{Job, OBJECT_COST};
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId};
 use roost_types::time::Instant;
@@ -54,9 +53,9 @@ impl OldAskSearch {
         matches!(self, Self::Done)
     }
 
-    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+    pub fn wake_at(&self) -> Option<Instant> {
         match *self {
-            Self::Walking { .. } => cx.map.wire_8_in_force().then(Instant::default),
+            Self::Walking { .. } => Some(Instant::default()),
             Self::Addressing(_, at) | Self::Delivering(_, at) => Some(at),
             Self::Done => None,
         }
@@ -64,7 +63,7 @@ impl OldAskSearch {
 
     pub fn step(&mut self, tasks: &mut Tasks<'_, '_>) {
         let now = tasks.txn.cx.now.instant;
-        if self.wake_at(tasks.txn.cx).is_none_or(|at| at > now)
+        if self.wake_at().is_none_or(|at| at > now)
             || !tasks.txn.cx.scheduler.allows(Job::Reviews, now)
             || tasks.txn.is_entry_full()
         {
@@ -138,9 +137,6 @@ fn replies_owed_by(object: &ObjectKey, rows: &SpaceView) -> BTreeMap<ObjectKey, 
 impl Tasks<'_, '_> {
     /// Returns those that it has told. No receiver can tell which asks have a record, so all are told.
     pub fn tell_askers_of(&mut self, object: &ObjectKey) -> Vec<ObjectKey> {
-        if !self.txn.cx.map.wire_8_in_force() {
-            return Vec::new();
-        }
         let owed = replies_owed_by(object, &self.txn.space(&object.into()));
         for (asker, replies) in &owed {
             for replies in replies.chunks(REPLIES_PER_MAIL) {

@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use roost_raft::Leader;
 use roost_storage::SpaceView;
-use roost_types::Context;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST};
+use roost_types::bugs::Bug;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
@@ -32,14 +32,14 @@ impl OldTimerSearch {
         if is_noted { Self::Done } else { Self::Due(None) }
     }
 
-    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        (matches!(self, Self::Due(_)) && cx.map.wire_8_in_force()).then(Instant::default)
+    pub fn wake_at(&self) -> Option<Instant> {
+        matches!(self, Self::Due(_)).then(Instant::default)
     }
 
     /// Returns the objects that may have such timers.
     pub fn step(&mut self, txn: &mut Txn<'_>) -> Vec<ObjectKey> {
         let now = txn.cx.now.instant;
-        let may_step = self.wake_at(txn.cx).is_some()
+        let may_step = self.wake_at().is_some()
             && txn.cx.scheduler.allows(Job::Reviews, now)
             && !txn.is_entry_full();
         let (Self::Due(after), true) = (&mut *self, may_step) else { return Vec::new() };
@@ -73,9 +73,8 @@ fn look(object: &SpaceView) -> (usize, bool) {
 
 impl Tasks<'_, '_> {
     pub fn sweep_old_timers(&mut self, object: &mut Object) {
-        let has_tasks = object.header.next_task.is_some();
-        if has_tasks && self.txn.cx.map.wire_8_in_force() && look(&self.txn.space(&object.space)).1
-        {
+        let has_tasks = object.header.next_task.is_some() && !Bug::TimersOf0_3.is_planted();
+        if has_tasks && look(&self.txn.space(&object.space)).1 {
             self.plan_sweep_step(object);
         }
     }

@@ -41,10 +41,7 @@ impl Tasks<'_, '_> {
         }
         let delay = Delay::after(self.delay(object), is_closing, time, object.header.serial);
         object.delay = Some(delay.into());
-        // Release 0.4.0 would refuse an export that had the row.
-        if self.txn.cx.map.wire_8_in_force() {
-            self.txn.put(&object.space, DELAY_ROW.into(), &delay);
-        }
+        self.txn.put(&object.space, DELAY_ROW.into(), &delay);
     }
 
     /// The object's last delay, if the deadline waits for its steps.

@@ -21,6 +21,8 @@ pub enum Unfinished {
     Task(TaskId),
     AnswerFrom(ObjectKey),
     Step,
+    /// Only its receiver may know of an ask, until `finish-upgrade` has seen all askers told.
+    Upgrade,
 }
 
 pub enum Finding {
@@ -139,6 +141,7 @@ impl Tasks<'_, '_> {
             Unfinished::AnswerFrom(other) => {
                 return format!("an answer from {}/{}", other.class(), other.id());
             }
+            Unfinished::Upgrade => return "`roost finish-upgrade`".to_owned(),
             Unfinished::Step => None,
             Unfinished::Task(id) => self.task(object, *id),
         };

@@ -27,8 +27,8 @@ const ROUND_TRIP_LIFE: Duration = Duration::from_secs(2);
 /// A copy brings the log that is kept for a backup, if that is at most this part of a backlog.
 const KEPT_LOG_SHARE: usize = 4;
 
-/// A member may refuse so early a start, as a tombstone of wire 6 does. After this many refusals it
-/// goes without the kept log, since a repair matters more than the backup.
+/// A member may refuse so early a start, as one with a tombstone that 0.3.0 wrote does. After this
+/// many refusals it goes without the kept log, since a repair matters more than the backup.
 const EARLY_STARTS: u32 = 5;
 
 /// A copy on its way to one follower.

@@ -29,8 +29,8 @@ const URGENT_SPEEDUP: u32 = 16;
 /// After this long, earlier handovers are not held against the next.
 const MEMORY: Duration = Duration::from_secs(60);
 
-/// A copy may lack the entries that a continuous backup has yet to ship, if they are too many or the
-/// member is of wire 6. So the lead returns to it only once they are shipped, or after this long.
+/// A copy may lack the entries that a continuous backup has yet to ship, if they are too many. So the
+/// lead returns to it only once they are shipped, or after this long.
 const LONGEST_WAIT_FOR_BACKUP: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]

@@ -95,7 +95,7 @@ impl ReadShortcuts {
                 }
             }
             ask_for_reports(
-                (cx, host, member),
+                (host, member),
                 (follower.node, &gateways),
                 |gateway| Rpc::ReportPresence { gateway },
                 |gateways| Rpc::ReportPresences { gateways },

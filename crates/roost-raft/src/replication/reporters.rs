@@ -103,14 +103,14 @@ impl Untold {
     }
 }
 
-/// Asks the follower to report to the gateways, in one message if the wire allows.
+/// Asks the follower to report to the gateways, in one message.
 pub fn ask_for_reports(
-    (cx, host, member): (&Context, &mut Host<'_>, &Member),
+    (host, member): (&mut Host<'_>, &Member),
     (follower, gateways): (NodeId, &[NodeId]),
     to_one: impl Fn(NodeId) -> Rpc,
     to_many: impl Fn(Vec<NodeId>) -> Rpc,
 ) {
-    if gateways.len() > 1 && cx.map.wire_8_in_force() {
+    if gateways.len() > 1 {
         member.send(host, follower, to_many(gateways.to_vec()));
     } else {
         gateways.iter().for_each(|&gateway| member.send(host, follower, to_one(gateway)));

@@ -302,7 +302,7 @@ impl Shortcuts {
                 let gateways =
                     SmallVec::<[_; 16]>::from_iter(of_entry.iter_mut().filter_map(enlist));
                 ask_for_reports(
-                    (cx, host, member),
+                    (host, member),
                     (follower.node, &gateways),
                     |gateway| Rpc::Report { index, gateway },
                     |gateways| Rpc::Reports { index, gateways },

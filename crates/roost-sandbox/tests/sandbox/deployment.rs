@@ -97,13 +97,13 @@ impl Cluster {
         Self::found(settings, |_| {}).await
     }
 
-    /// The same, as it is after every node has left 0.4.0 and before `roost finish-upgrade`.
+    /// The same, as it is after every node has left 0.5.0 and before `roost finish-upgrade`.
     pub async fn start_upgrading() -> Self {
         Self::found("", |folder| {
             let own = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
             for path in own.map(|it| it.join("charter.json")).filter(|it| it.exists()) {
                 let mut charter: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-                charter["map"]["wire_version"] = 7.into();
+                charter["map"]["wire_version"] = 8.into();
                 fs::write(path, charter.to_string()).unwrap();
             }
         })

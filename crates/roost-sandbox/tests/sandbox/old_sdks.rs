@@ -105,34 +105,3 @@ async fn its_app_waits_for_a_deploy_even_after_an_import_and_no_rollback_returns
     restored.stop().await;
     cluster.stop().await;
 }
-
-#[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn a_node_does_not_start_beside_an_older_one_until_the_app_is_deployed_again() {
-    let mut cluster = Cluster::start_upgrading().await;
-    cluster.deploy(DESK, &[]).await.unwrap();
-    age_live_release(&cluster).await;
-    until_no_node_runs_it(&cluster).await;
-    let last = Command::new(std::env::var("ROOST_LAST").expect("scripts/test names the binary"));
-    let mut older = cluster.replace_binary(3, last).await;
-    // This release founded the cluster, so the disk has its format.
-    fs::remove_dir_all(cluster.path(&cluster.nodes[3].name).join("data")).unwrap();
-    let _older = older.stderr(Stdio::null()).spawn().unwrap();
-    let status = async |cluster: &Cluster| cluster.run(&["status"]).await.unwrap_or_else(|it| it);
-    until("the older node runs", async || status(&cluster).await.contains(" 0.4.0 ")).await;
-
-    let mut newer = cluster.replace_binary(4, roost()).await;
-    let refused = newer.output().await.unwrap();
-    let said = String::from_utf8(refused.stderr).unwrap();
-    assert_eq!(refused.status.code(), Some(78), "{said}");
-    assert!(said.contains(&format!("the app of `default`: {REFUSAL}")), "{said}");
-
-    cluster.deploy(DESK, &[]).await.unwrap();
-    let mut newer = newer.stderr(Stdio::null()).spawn().unwrap();
-    until("it has caught up", async || {
-        assert_eq!(newer.try_wait().unwrap(), None, "it has refused again");
-        cluster.releases().await["nodes_behind"] == json!([])
-    })
-    .await;
-    cluster.stop().await;
-}

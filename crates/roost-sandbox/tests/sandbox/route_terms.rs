@@ -27,18 +27,16 @@ async fn twice(client: &Client, how: &str) -> [Result<u64, String>; 2] {
 }
 
 #[tokio::test]
-async fn a_write_that_ignores_the_key_is_counted_during_the_upgrade_and_refused_after_it() {
-    let cluster = Cluster::start_upgrading().await;
+async fn a_write_that_ignores_the_key_is_refused_and_counted() {
+    let cluster = Cluster::start_production("").await;
     cluster.deploy(APP, &[]).await.unwrap();
     let client = &cluster.client;
-    assert_eq!(twice(client, "heedless").await, [Ok(1), Ok(2)]);
+    assert_eq!(twice(client, "heedless").await, ["unkeyed_write"; 2].map(|it| Err(it.into())));
     let metrics = client.request_bytes(Method::GET, "/metrics", &()).await.unwrap();
     assert!(String::from_utf8_lossy(&metrics).contains("\nroost_unkeyed_route_writes_total 2\n"));
 
-    cluster.run(&["finish-upgrade"]).await.unwrap();
-    assert_eq!(twice(client, "heedless").await, ["unkeyed_write"; 2].map(|it| Err(it.into())));
     assert_eq!(twice(client, "keyed").await, [Ok(1), Ok(1)]);
     assert_eq!(twice(client, "each").await, [Ok(1), Ok(2)]);
-    assert_eq!(client.request::<u64>(Method::PUT, "/seat/heedless", &()).await.unwrap(), 3);
+    assert_eq!(client.request::<u64>(Method::PUT, "/seat/heedless", &()).await.unwrap(), 1);
     cluster.stop().await;
 }

@@ -62,22 +62,6 @@ async fn visitors_and_claims_work_in_typescript_and_what_cannot_is_not_deployed(
 }
 
 #[tokio::test]
-async fn until_the_upgrade_is_finished_a_method_that_asks_for_claims_waits_and_no_other_does() {
-    let cluster = Cluster::start_upgrading().await;
-    cluster.deploy(APP, &[]).await.unwrap();
-    let add = ["key", "add", "default", "--jwks", "https://127.0.0.1:1/keys"];
-    assert!(cluster.run(&add).await.unwrap_err().contains("finish-upgrade"));
-    let gate = cluster.client_of(&GATE, Protocol::Auto).await;
-    assert_eq!(call(&gate, "knock").await.unwrap(), "user");
-    assert_eq!(call(&gate, "list").await.unwrap(), "guests");
-    let mut entering = Box::pin(call(&gate, "enter"));
-    assert!(tokio::time::timeout(Duration::from_secs(1), &mut entering).await.is_err());
-
-    cluster.run(&["finish-upgrade"]).await.unwrap();
-    assert_eq!(entering.await.unwrap(), json!({"roles": ["gate"], "id": "9007199254740993"}));
-}
-
-#[tokio::test]
 async fn each_release_is_listed_with_who_deployed_it_and_when() {
     let (cluster, began) = (Cluster::start_production("").await, SystemTime::now());
     cluster.deploy(APP, &[]).await.unwrap();

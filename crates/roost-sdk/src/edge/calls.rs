@@ -71,7 +71,8 @@ impl RequestCalls {
 impl Objects for RequestCalls {
     fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>> {
         let writes = self.writes(&call);
-        if writes && self.is_unkeyed(&call) && !self.objects.excuses_unkeyed(&call) {
+        if writes && self.is_unkeyed(&call) {
+            self.objects.on_unkeyed(&call);
             self.unkeyed_write.get_or_init(|| unkeyed_write(&call));
         }
         if let Some(problem) = self.unkeyed_write.get() {

@@ -47,10 +47,8 @@ pub trait Objects: Send + Sync {
         false
     }
 
-    /// Told of a write that ignores its request's key. Says whether it may go all the same.
-    fn excuses_unkeyed(&self, _write: &ObjectCall) -> bool {
-        false
-    }
+    /// Told of a write that ignores its request's key, which is refused.
+    fn on_unkeyed(&self, _write: &ObjectCall) {}
 
     /// A fresh id whose object is born in this site.
     fn mint_id(&self) -> String;

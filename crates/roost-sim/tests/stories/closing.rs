@@ -59,7 +59,7 @@ fn assert_finishes_and_goes(sim: &mut Sim) {
 #[track_caller]
 fn assert_closing(sim: &mut Sim) {
     let response = sim.request(GATEWAY, write_request(&errand(), "probe", json!({})));
-    let problem = if sim.map().wire_8_in_force() { Problem::Closing } else { Problem::Unavailable };
+    let problem = Problem::Closing;
     assert_eq!(response.unwrap().answer, Err((problem, Outcome::NotApplied)));
     assert!(inspect(sim, &errand()).exists);
 }
@@ -237,14 +237,21 @@ fn work_that_began_before_finish_upgrade_is_waited_for_before_it_and_after() {
     }
 }
 
-/// As release 0.4.0 asks, with no record. The helper's build fails in that method until it restarts.
+/// With no record.
+#[cfg(debug_assertions)]
+fn cluster_that_asks_as_0_4_did() -> Sim {
+    roost_core::bugs::Bug::AsksOf0_4.plant();
+    Sim::after_skip(Seed(7), &metros(&[5]))
+}
+
+/// The helper's build fails in that method until it restarts.
 #[cfg(debug_assertions)]
 fn upgrade_during_an_ask_that_is_stalled_in(name: &'static str) -> Sim {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+    let mut sim = cluster_that_asks_as_0_4_did();
     let flaw = Flaw { class: Some("witness"), name, panics: true };
     sim.nodes().for_each(|id| sim.flaw_build(id, flaw));
-    roost_core::bugs::Bug::ForgottenAsks.plant();
     start(&mut sim, [ask(true)], Some(2000));
+    roost_core::bugs::Bug::uproot();
     sim.put_new_wire_version_in_force();
     sim.run_for(secs(5));
     sim
@@ -265,15 +272,40 @@ fn so_it_does_if_that_ask_is_handled_after_the_upgrade_and_a_callback_has_yet_to
     assert_finishes_and_goes(&mut sim);
 }
 
+/// The helper has acknowledged the ask, and owes its answer.
+#[cfg(debug_assertions)]
+fn stop_and_start_during_an_ask(outage: Duration) -> Sim {
+    let mut sim = cluster_that_asks_as_0_4_did();
+    stall_the_helper(&mut sim);
+    start(&mut sim, [ask(true)], None);
+    sim.run_for(secs(1));
+    sim.nodes().for_each(|id| sim.kill(id));
+    roost_core::bugs::Bug::uproot();
+    sim.run_for(outage);
+    sim.restart_all();
+    stall_the_helper(&mut sim);
+    sim.wait_until_healthy();
+    sim
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn so_does_one_that_fell_due_while_the_cluster_was_stopped_for_its_upgrade() {
+    let mut sim = stop_and_start_during_an_ask(ERRAND_LIFETIME * 2);
+    sim.run_for(secs(5));
+    assert_closing(&mut sim);
+    sim.put_new_wire_version_in_force();
+    sim.run_for(secs(60));
+    assert_closing(&mut sim);
+    restart_in_turn(&mut sim);
+    assert_finishes_and_goes(&mut sim);
+}
+
 #[test]
 #[cfg(debug_assertions)]
 fn so_it_does_if_only_the_receiver_knows_of_that_ask_wherever_it_goes() {
     for (is_drained, is_moved) in [(false, false), (true, false), (false, true)] {
-        let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
-        stall_the_helper(&mut sim);
-        roost_core::bugs::Bug::ForgottenAsks.plant();
-        start(&mut sim, [ask(true)], None);
-        sim.run_for(ERRAND_LIFETIME / 3);
+        let mut sim = stop_and_start_during_an_ask(ERRAND_LIFETIME / 3);
         let helper = object_key("witness", HELPER);
         if is_drained {
             sim.drain(sim.owner(&helper).unwrap());
@@ -313,20 +345,8 @@ fn a_call_to_an_object_that_stays_closing_is_told_so_at_once() {
     assert!(sim.now() - began < ms(100), "{:?}", sim.now() - began);
 }
 
-// Release 0.4.0 may have taken the answer, and left the record of the ask.
 #[test]
-fn an_ask_from_before_finish_upgrade_keeps_no_object_closing_for_good() {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
-    stall_the_helper(&mut sim);
-    start(&mut sim, [ask(true)], Some(100));
-    sim.set_time(59 * 60_000);
-    assert_closing(&mut sim);
-    sim.run_for(secs(100));
-    assert!(!inspect(&mut sim, &errand()).exists);
-}
-
-#[test]
-fn after_finish_upgrade_such_an_ask_is_waited_for_until_it_is_answered() {
+fn an_ask_from_before_finish_upgrade_is_waited_for_until_it_is_answered() {
     let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
     stall_the_helper(&mut sim);
     start(&mut sim, [ask(true)], Some(100));

@@ -4,7 +4,7 @@ use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::wire::envelope::Content;
 use roost_core::wire::packet::DatagramBody;
-use roost_core::wire::snapshot::{News, SnapshotMessage, StreamMessage};
+use roost_core::wire::snapshot::{News, SnapshotMessage};
 use roost_core::wire::{Message, PeerMessage};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
@@ -101,24 +101,5 @@ fn a_node_that_drops_its_copy_is_fed_no_longer() {
     assert!((0..20).any(is_dropped));
     sim.run_for(ms(10));
     assert_eq!(bytes_fed(&mut sim, |sim| chat_for(sim, &london, 200, 4)), 0);
-    sim.finish();
-}
-
-#[test]
-fn copies_are_fed_as_the_last_release_does_until_the_upgrade_is_finished_and_then_go_on() {
-    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5, 5]));
-    let london = metro(&sim, "lon");
-    let is_new = |message: &SnapshotMessage| match message {
-        SnapshotMessage::Bundle(it) => {
-            it.messages.iter().any(|it| matches!(it, StreamMessage::Compressed(_)))
-        }
-        SnapshotMessage::Subscribe(it) => it.item.budget_bytes == Some(0),
-        other => matches!(other, SnapshotMessage::PackedNews(_)),
-    };
-    assert!(!said_during(&mut sim, |sim| chat_for(sim, &london, 1, 12)).iter().any(is_new));
-    assert_eq!(copies(&sim, &london), 5);
-    sim.put_new_wire_version_in_force();
-    assert!(said_during(&mut sim, |sim| chat_for(sim, &london, 1, 12)).iter().any(is_new));
-    assert_eq!(copies(&sim, &london), 5);
     sim.finish();
 }

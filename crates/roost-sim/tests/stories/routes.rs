@@ -89,7 +89,6 @@ async fn handle(edge: Edge, routes: Arc<Vec<Generated>>) -> Result<Response, Pro
 /// A gateway's side of one request, whose handler makes one call.
 struct Gateway {
     writes: bool,
-    flaw: Option<Flaw>,
     asked: Mutex<Option<ObjectCall>>,
     ended: Arc<Mutex<Option<Result<Bytes, Problem>>>>,
 }
@@ -103,10 +102,6 @@ impl Objects for Gateway {
 
     fn writes(&self, _: &ObjectCall) -> bool {
         self.writes
-    }
-
-    fn excuses_unkeyed(&self, _: &ObjectCall) -> bool {
-        self.flaw == Some(Flaw::ExcusesUnkeyedWrites)
     }
 
     fn mint_id(&self) -> String {
@@ -194,14 +189,16 @@ impl Story {
             client.gateway = self.dice.pick(&Vec::from_iter(self.sim.nodes()));
         }
         let mut request = http::Request::post(format!("/{route}/{}", ask.call.method().unwrap()));
-        if let Some((key, _)) = ask.key {
+        let hides_key = self.flaw == Some(Flaw::ExcusesUnkeyedWrites)
+            && self.routes[*route].style == Style::Nothing;
+        if let Some((key, _)) = ask.key.filter(|_| !hides_key) {
             request = request.header("idempotency-key", key);
         }
         if ask.mode == Mode::Snapshot || self.flaw == Some(Flaw::TakesCopiesUnasked) {
             request = request.header("roost-read", "snapshot");
         }
         let (writes, (asked, ended)) = (!ask.call.is_read_only(), Default::default());
-        let gateway = Arc::new(Gateway { writes, flaw: self.flaw, asked, ended });
+        let gateway = Arc::new(Gateway { writes, asked, ended });
         let (request, caller) = (request.body(ask.call.args().into()), Caller::Server("s".into()));
         let mut response = self.app.serve(request.unwrap(), Some(caller), gateway.clone());
         if let Some(refusal) = (&mut response).now_or_never() {

@@ -123,8 +123,9 @@ impl ClusterMap {
         self.wire_version >= 9
     }
 
-    pub fn wire_8_in_force(&self) -> bool {
-        self.wire_version >= 8
+    /// From a stop and start of a cluster that is older than 0.5.0, until its upgrade is finished.
+    pub fn has_skipped_0_5(&self) -> bool {
+        self.recorded_wire_version() < 8
     }
 
     /// The version whose rules apply the next recorded change. A skip leaves it alone, since one folder
@@ -136,8 +137,8 @@ impl ClusterMap {
     /// For a stopped node of a cluster that is too old to agree on this as a change.
     pub fn skip_to_oldest_wire_version(&mut self) {
         if self.wire_version < OLDEST_WIRE_VERSION {
-            self.skipped_from =
-                Some(std::mem::replace(&mut self.wire_version, OLDEST_WIRE_VERSION));
+            self.skipped_from = Some(self.recorded_wire_version());
+            self.wire_version = OLDEST_WIRE_VERSION;
         }
     }
 

@@ -2,7 +2,6 @@
 //!
 //! A distributor, and the driver of each node on the way, pass it on for the cost of a copy.
 
-use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -10,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::compression::{join_parts, put_part};
 use super::snapshot::{Delta, News, ObjectNews, SnapshotMessage, StreamBatch, StreamMessage};
-use crate::cluster::ClusterMap;
 use crate::codec::encode_into;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::rows::PackedPatch;
@@ -22,7 +20,7 @@ pub struct PackedBatch {
     pub is_urgent: bool,
     pub is_bulk: bool,
     /// The seal, and then each entry: itself without its deltas, their number, and each of them.
-    /// If it is compressed, no part has two tenants' entries.
+    /// It is compressed in parts, and no part has two tenants' entries.
     pub body: Bytes,
 }
 
@@ -35,12 +33,8 @@ pub struct PackedNews {
 }
 
 impl StreamBatch {
-    pub fn pack(self, map: &ClusterMap) -> StreamMessage {
-        self.pack_as(map.wire_8_in_force())
-    }
-
-    fn pack_as(self, compresses: bool) -> StreamMessage {
-        let (is_bulk, mut body) = (self.is_bulk(), OpenBody::new(compresses));
+    pub fn pack(self) -> StreamMessage {
+        let (is_bulk, mut body) = (self.is_bulk(), OpenBody::default());
         let Self { shard, holder, mut entries, seal, is_urgent } = self;
         encode_into(&seal, &mut body.plain);
         entries.sort_by(|one, other| one.object.cmp(&other.object));
@@ -51,18 +45,17 @@ impl StreamBatch {
             body.end_part();
         }
         let packed = PackedBatch { shard, holder, is_urgent, is_bulk, body: body.finish() };
-        if compresses { StreamMessage::Compressed(packed) } else { StreamMessage::Packed(packed) }
+        StreamMessage::Compressed(packed)
     }
 }
 
 impl StreamMessage {
     /// `None` if it is no batch, or is malformed.
     pub fn unpack(&self) -> Option<StreamBatch> {
-        let (&PackedBatch { shard, holder, is_urgent, .. }, plain) = match self {
-            Self::Packed(batch) => (batch, Cow::Borrowed(&batch.body[..])),
-            Self::Compressed(batch) => (batch, Cow::Owned(join_parts(&batch.body)?)),
-            Self::Renewal(_) | Self::Amendment(_) | Self::Batch(_) => return None,
+        let Self::Compressed(PackedBatch { shard, holder, is_urgent, body, .. }) = self else {
+            return None;
         };
+        let (shard, holder, is_urgent, plain) = (*shard, *holder, *is_urgent, join_parts(body)?);
         let rest = &mut &plain[..];
         let (seal, mut entries) = (take(rest)?, Vec::new());
         while !rest.is_empty() {
@@ -73,11 +66,8 @@ impl StreamMessage {
 }
 
 impl SnapshotMessage {
-    pub fn news(map: &ClusterMap, object: ObjectKey, news: News) -> Self {
-        if !map.wire_8_in_force() {
-            return Self::News { object, news };
-        }
-        let (is_bulk, mut body) = (news.is_bulk(), OpenBody::new(true));
+    pub fn news(object: ObjectKey, news: News) -> Self {
+        let (is_bulk, mut body) = (news.is_bulk(), OpenBody::default());
         body.put_entry(&mut ObjectNews { object, news, is_shared: false });
         Self::PackedNews(PackedNews { is_bulk, body: body.finish() })
     }
@@ -90,18 +80,15 @@ impl PackedNews {
     }
 }
 
+#[derive(Default)]
 struct OpenBody {
-    /// `None` if it is not to be compressed.
-    parts: Option<Vec<u8>>,
+    /// Compressed.
+    parts: Vec<u8>,
     /// What follows those.
     plain: Vec<u8>,
 }
 
 impl OpenBody {
-    fn new(compresses: bool) -> Self {
-        Self { parts: compresses.then(Vec::new), plain: Vec::new() }
-    }
-
     /// The entry loses its deltas.
     fn put_entry(&mut self, entry: &mut ObjectNews) {
         let deltas = deltas_of(entry).map(std::mem::take).unwrap_or_default();
@@ -116,28 +103,26 @@ impl OpenBody {
         };
         if delta.bytes >= Delta::LARGE_BYTES {
             self.end_part();
-            if let Some(parts) = &mut self.parts {
-                return parts.extend_from_slice(delta.compressed.get_or_init(|| {
-                    let (mut plain, mut part) = (Vec::new(), Vec::new());
-                    put(&mut plain);
-                    put_part(&plain, &mut part);
-                    part
-                }));
-            }
+            return self.parts.extend_from_slice(delta.compressed.get_or_init(|| {
+                let (mut plain, mut part) = (Vec::new(), Vec::new());
+                put(&mut plain);
+                put_part(&plain, &mut part);
+                part
+            }));
         }
         put(&mut self.plain);
     }
 
     fn end_part(&mut self) {
-        if let Some(parts) = self.parts.as_mut().filter(|_| !self.plain.is_empty()) {
-            put_part(&self.plain, parts);
+        if !self.plain.is_empty() {
+            put_part(&self.plain, &mut self.parts);
             self.plain.clear();
         }
     }
 
     fn finish(mut self) -> Bytes {
         self.end_part();
-        self.parts.unwrap_or(self.plain).into()
+        self.parts.into()
     }
 }
 
@@ -215,23 +200,21 @@ mod tests {
 
     #[test]
     fn a_batch_is_unpacked_as_it_was() {
-        for compresses in [false, true] {
-            for batch in [batch(), StreamBatch { entries: Vec::new(), ..batch() }] {
-                assert_eq!(
-                    encode(&batch.clone().pack_as(compresses).unpack().unwrap()),
-                    encode(&batch)
-                );
-            }
+        for batch in [batch(), StreamBatch { entries: Vec::new(), ..batch() }] {
+            assert_eq!(encode(&batch.clone().pack().unpack().unwrap()), encode(&batch));
         }
     }
 
     #[test]
     fn one_that_is_cut_within_an_entry_is_refused() {
-        let StreamMessage::Packed(whole) = batch().pack_as(false) else { unreachable!() };
-        let cut =
-            |end| StreamMessage::Packed(PackedBatch { body: whole.body.slice(..end), ..whole });
-        let entries =
-            (0..whole.body.len()).filter_map(|end| Some(cut(end).unpack()?.entries.len()));
+        let StreamMessage::Compressed(whole) = batch().pack() else { unreachable!() };
+        let plain = join_parts(&whole.body).unwrap();
+        let cut = |end| {
+            let mut body = Vec::new();
+            put_part(&plain[..end], &mut body);
+            StreamMessage::Compressed(PackedBatch { body: body.into(), ..whole })
+        };
+        let entries = (0..plain.len()).filter_map(|end| Some(cut(end).unpack()?.entries.len()));
         assert_eq!(Vec::from_iter(entries), [0, 1]);
     }
 
@@ -245,7 +228,7 @@ mod tests {
                 ObjectNews { object, news: News::Unborn, is_shared: true }
             };
             let entries = ["a", second_tenant].into_iter().zip(seeds).map(entry).collect();
-            StreamBatch { entries, ..batch() }.pack_as(true).bytes()
+            StreamBatch { entries, ..batch() }.pack().bytes()
         };
         assert_eq!(size("b", [1, 1]), size("b", [1, 2]));
         assert!(size("a", [1, 1]) + 150 < size("a", [1, 2]));

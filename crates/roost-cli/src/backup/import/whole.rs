@@ -22,7 +22,7 @@ use super::{Args, fresh, losses, shutting};
 use crate::backup::apps::{self, ExportedApps};
 use crate::backup::contents::Contents;
 use crate::backup::format::{Header, Reader};
-use crate::backup::put_back::{Options, Timers, require_finished_upgrade, require_fit_with_backup};
+use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
 use crate::doubts::Doubts;
@@ -46,7 +46,6 @@ pub async fn import(args: &Args, doubts: &Doubts) -> Result<()> {
     let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
     let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
     let mut remote = Remote::connect_agreed(args.target.clone()).await?;
-    require_finished_upgrade(&remote.config).context(NOTHING_IMPORTED)?;
     let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
     // Such an app is needed only to read the objects that its tenant has left behind.
     header

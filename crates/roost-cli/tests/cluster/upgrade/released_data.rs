@@ -151,7 +151,7 @@ async fn open_folders(release: &str, can_roll: bool) {
     assert_is_whole(&cluster).await;
     assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
 
-    finish_upgrade(&cluster, if can_roll { 5 } else { 6 }).await;
+    finish_upgrade(&cluster, if can_roll { 6 } else { 7 }).await;
     cluster.kill(&cluster.names()).await;
     cluster.start(&cluster.names());
     assert_is_whole(&cluster).await;
@@ -199,7 +199,9 @@ releases! {
     stand_ins_of_0_2: "7224fecd-stand-ins", can_roll: false;
     disk_format_5: "292d6b5f", can_roll: false;
     unfinished_upgrade_to_0_4: "292d6b5f-then-75bce239", can_roll: false;
-    disk_format_6: "75bce239", can_roll: true;
+    disk_format_6: "75bce239", can_roll: false;
+    unfinished_upgrade_to_0_5: "75bce239-then-b0f5fb7a", can_roll: false;
+    disk_format_7: "b0f5fb7a", can_roll: true;
 }
 
 #[tokio::test]
@@ -247,7 +249,7 @@ async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
 // A node that lacks anything makes its cluster unhealthy, during the upgrade and after going back.
 #[test]
 fn the_shop_of_the_last_release_lacks_nothing_beside_todays_and_may_follow_it() {
-    let recorded = unpack("75bce239");
+    let recorded = unpack("b0f5fb7a");
     let config = ClusterConfig::load(&recorded.path().join(NYC[0]).join(CONFIG_FILE)).unwrap();
     let released = config.changes_after(0).iter().find_map(|change| match change {
         ConfigChange::RecordDeploy(build) => Some(build),

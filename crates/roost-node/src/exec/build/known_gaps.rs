@@ -44,7 +44,7 @@ impl KnownGaps {
         let find = || {
             let newest = self.heard.as_ref().filter(|it| it.change_count() > changes);
             let mut gaps = newest.unwrap_or(saved).shapes_in_use().gaps_of(build);
-            gaps.is_upgrading = !saved.map.wire_8_in_force();
+            gaps.is_upgrading = !saved.map.wire_9_in_force();
             (changes, Arc::new(gaps))
         };
         Arc::clone(&self.gaps.get_or_insert_with(find).1)

@@ -116,7 +116,7 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        let with_it = config.shapes_with(&config.recordable(&self.description));
+        let with_it = config.shapes_with(&self.description);
         let is_recorded =
             with_it.as_ref() == Ok(record) && (is_current || self.start != Start::OtherBuild);
         let fits = with_it.and_then(|_| record.check_proposed(&self.description));

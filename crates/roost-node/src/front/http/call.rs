@@ -260,18 +260,13 @@ pub fn send(
     })
 }
 
-/// Until then an owner has a call that needs them tried again.
-pub fn may_send_claims(node: &Front) -> bool {
-    node.folder().glance().map.wire_8_in_force()
-}
-
 /// The future keeps little of an untraced request, since a node holds one for each call in flight.
 pub(super) fn send_as_it_is(
     node: &Front,
     from: Option<&Place>,
     mut request: Request,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
-    request.claims.take_if(|_| !request.operation.writes() || !may_send_claims(node));
+    request.claims.take_if(|_| !request.operation.writes());
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),

@@ -299,8 +299,7 @@ impl Objects for TenantObjects {
         !visitors::require_public(&self.node, &self.tenant, names).is_err_and(|it| !it.retryable)
     }
 
-    /// An app that is written for release 0.4.0 goes on working until the upgrade is finished.
-    fn excuses_unkeyed(&self, ObjectCall { to, call, .. }: &ObjectCall) -> bool {
+    fn on_unkeyed(&self, ObjectCall { to, call, .. }: &ObjectCall) {
         let count = self.node.hub.metrics.unkeyed_route_writes.add(1);
         if count.is_power_of_two() {
             let (tenant, class, method) = (&self.tenant, &*to.class, &*call.method);
@@ -312,7 +311,6 @@ impl Objects for TenantObjects {
                 "a route's write ignores its request's key"
             );
         }
-        !self.node.map().wire_8_in_force()
     }
 
     fn mint_id(&self) -> String {

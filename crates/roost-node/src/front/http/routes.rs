@@ -210,8 +210,7 @@ pub fn respond(
         stamps::tell_time(&exchange.node, &mut response);
         let name = |urls: &str| response.headers.set_changing(Name::Elsewhere, urls);
         exchange.node.clients.elsewhere.tell(name);
-        // A client that has had one echo expects them from every node behind that address.
-        if let Some(echo) = echo.filter(|_| exchange.node.folder().glance().map.wire_8_in_force()) {
+        if let Some(echo) = echo {
             echo.add_to(&mut response);
         }
         let may_be_cached = reply::forbid_caching_by_default(&mut response);

@@ -25,7 +25,7 @@ pub fn tell_time(node: &Front, response: &mut Response) {
     response.headers.set_changing(Name::Time, itoa::Buffer::new().format(time.0));
     // A client that gets a route's answer with no time asks for an error, to learn whether it may have
     // been from a node of release 0.4.0.
-    if response.status.is_client_error() && node.folder().glance().map.wire_8_in_force() {
+    if response.status.is_client_error() {
         response.headers.set(Name::Timed, "routes");
     }
 }

@@ -14,7 +14,7 @@ use roost_sdk::{Failure, glue};
 use serde::Deserialize;
 
 use super::access::{WatchPermit, require_open};
-use super::call::{may_send_claims, old_build};
+use super::call::old_build;
 use super::on_behalf::OnBehalf;
 use crate::front::Front;
 use crate::front::client::Place;
@@ -69,7 +69,7 @@ impl Watching {
             }
             MethodKind::Join { .. } => {
                 watch.caller = grant.identity.caller.clone();
-                let claims = grant.users_claims().filter(|_| may_send_claims(node));
+                let claims = grant.users_claims();
                 Watcher::attending(watches, node, connection, watch, claims)
             }
             _ => Watcher::new(watches, connection, watch),

@@ -36,7 +36,7 @@ impl WireVersions {
         let advice = if version > newest {
             "it needs a later release"
         } else {
-            "run `roost finish-upgrade` while every node has release 0.4.0, or else stop every node, and run \
+            "run `roost finish-upgrade` while every node has release 0.5.0, or else stop every node, and run \
              `roost upgrade-folder` on each"
         };
         ensure!(

@@ -27,7 +27,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::Context;
 
-pub use early_news::{config_of_older_peer, tell_neighbours};
+pub use early_news::tell_neighbours;
 pub use far::serve;
 pub use fault_sync::{save_faults, take_up_missed_faults};
 use lending::Lender;

@@ -149,35 +149,32 @@ fn a_delete_leaves_none_of_many_timers_listed_or_stored() {
 }
 
 /// Of the book's 2,000 timers, only one has kept its name.
-fn cluster_with_timers_as_0_3_0_left_them(is_upgraded: bool) -> Sim {
+fn cluster_with_timers_as_0_3_0_left_them() -> Sim {
     let mut sim = cluster_of(good());
     tell(&mut sim, &book(), "fill_agenda", json!({}));
     let mut backup = sim.export();
     for page in backup.objects.values_mut().flatten() {
         page.rows.retain(|(row, _)| !row.starts_with(b"t") || row == "t7");
     }
-    let mut sim = match is_upgraded {
-        true => sim.into_successor(&roost_sim::metros(&[5]), secs(5)),
-        false => Sim::before_finish_upgrade(roost_sim::Seed(1), &roost_sim::metros(&[5])),
-    };
+    let mut sim = sim.into_successor(&roost_sim::metros(&[5]), secs(5));
     deploy(&mut sim, good());
     sim.import(&backup);
     sim
 }
 
 #[test]
+#[cfg(debug_assertions)]
 fn timers_that_a_delete_under_0_3_0_left_go_at_an_import_or_after_the_upgrade() {
-    let mut sim = cluster_with_timers_as_0_3_0_left_them(true);
+    let mut sim = cluster_with_timers_as_0_3_0_left_them();
     sim.run_for(secs(60));
     assert_eq!(stored_tasks(&sim), 1);
 
-    let mut sim = cluster_with_timers_as_0_3_0_left_them(false);
-    let owner = sim.owner(&book()).unwrap();
-    sim.crash(owner);
-    sim.restart(owner);
+    roost_core::bugs::Bug::TimersOf0_3.plant();
+    let mut sim = cluster_with_timers_as_0_3_0_left_them();
     sim.run_for(secs(60));
     assert!(stored_tasks(&sim) > 1000);
-    sim.put_new_wire_version_in_force();
+    roost_core::bugs::Bug::uproot();
+    crate::restart_in_turn(&mut sim);
     sim.run_for(secs(60));
     assert_eq!(stored_tasks(&sim), 1);
 }
@@ -192,8 +189,10 @@ fn stored_tasks(sim: &Sim) -> usize {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
-    let mut sim = cluster_with_timers_as_0_3_0_left_them(false);
+    roost_core::bugs::Bug::TimersOf0_3.plant();
+    let mut sim = cluster_with_timers_as_0_3_0_left_them();
     let rows = sim.export().objects.remove(&book()).unwrap().into_iter().flat_map(|it| it.rows);
     assert_eq!(rows.filter(|(row, _)| row.starts_with(b"a")).count(), 1);
 }

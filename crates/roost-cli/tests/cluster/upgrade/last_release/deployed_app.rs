@@ -99,7 +99,7 @@ async fn an_app_loses_nothing_on_the_way_forth_and_back() {
         cluster.roost(&["rollback"]).await.ok();
         until_runs(&cluster, 1).await;
         roll_out(&mut cluster, &writers, &NYC, ROOST).await;
-        finish_upgrade(&cluster, 5).await;
+        finish_upgrade(&cluster, 6).await;
         writers.make_progress(10).await;
         deploy(&cluster, TODAYS_SDK, 3).await;
         writers.make_progress(10).await;

@@ -15,7 +15,6 @@ use super::queued_sale;
 use super::released_data::read_config;
 use crate::continuous::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, put, read, until};
-use crate::outside_keys::Service;
 
 pub fn last_release() -> String {
     std::env::var("ROOST_LAST").expect("scripts/test names the binary")
@@ -28,14 +27,14 @@ pub async fn founded_by_last_release() -> Cluster {
     cluster
 }
 
-/// As it is after every node has left 0.3.0, and before `roost finish-upgrade`.
+/// As it is after every node has left 0.4.0, and before `roost finish-upgrade`.
 pub async fn with_last_upgrade_unfinished() -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.binary = last_release();
     cluster.init().await;
     for folder in NYC.map(|name| cluster.dir().join(name)) {
         let mut config = read_config(&folder);
-        config["map"]["wire_version"] = 6.into();
+        config["map"]["wire_version"] = 7.into();
         std::fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
     }
     cluster.start(&NYC);
@@ -111,10 +110,10 @@ fn everywhere(disk: u16, config: u64) -> BTreeSet<(String, u64)> {
 }
 
 pub async fn finish_upgrade(cluster: &Cluster, config_format_before: u64) {
-    assert_eq!(formats(cluster), everywhere(6, config_format_before));
+    assert_eq!(formats(cluster), everywhere(7, config_format_before));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
-    assert!(finished.contains("Wire version 8 is in force"));
-    let is_marked = async || (formats(cluster) == everywhere(7, 6)).then_some(());
+    assert!(finished.contains("Wire version 9 is in force"));
+    let is_marked = async || (formats(cluster) == everywhere(8, 7)).then_some(());
     until("every node has the new formats", is_marked).await;
 }
 
@@ -152,7 +151,7 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     roll_out(&mut cluster, &writers, &NYC, &last).await;
     sell(&cluster, 3).await;
     roll_out(&mut cluster, &writers, &NYC, ROOST).await;
-    finish_upgrade(&cluster, 5).await;
+    finish_upgrade(&cluster, 6).await;
     sell(&cluster, 4).await;
     assert_hall_is_guarded(&cluster).await;
     assert_all_was_understood(&cluster);
@@ -173,8 +172,8 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     for restored in [&by_last, &by_this] {
         restored.roost(&["import", &export]).await.ok();
     }
-    by_this.resume().await;
     for restored in [&by_last, &by_this] {
+        restored.resume().await;
         assert_sold(restored, 2).await;
     }
 }
@@ -201,33 +200,7 @@ async fn a_cluster_that_has_not_finished_its_last_upgrade_is_told_to_do_so() {
     cluster.binary = ROOST.into();
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
-    finish_upgrade(&cluster, 5).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn the_last_releases_nodes_are_not_offered_a_key_for_users_only() {
-    let mut cluster = founded_by_last_release().await;
-    cluster.binary = ROOST.into();
-    let refusal = Service::new("sso").register(&cluster, &[]).await;
-    assert!(refusal.is_some_and(|it| it.contains("only with --servers")));
-    assert!(!cluster.roost(&["key", "list"]).await.ok().contains("sso"));
-}
-
-#[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn the_last_releases_command_cannot_finish_an_upgrade_with_keys_to_review() {
-    let mut cluster = founded_by_last_release().await;
-    assert_eq!(Service::new("sso").register(&cluster, &[]).await, None);
-    let writers = Writers::start(&cluster, &NYC);
-    roll_out(&mut cluster, &writers, &NYC, ROOST).await;
-
-    cluster.binary = last_release();
-    let refusal = cluster.roost(&["finish-upgrade"]).await.error();
-    assert!(refusal.contains("the new release's `roost finish-upgrade`"), "{refusal}");
-    assert_eq!(formats(&cluster), everywhere(6, 5));
-    cluster.binary = ROOST.into();
-    cluster.roost(&["finish-upgrade", "--servers", "sso"]).await.ok();
+    finish_upgrade(&cluster, 6).await;
 }
 
 /// A shard that may have lost entries waits for its audit, which the other metro cannot answer. So
@@ -319,7 +292,7 @@ async fn a_continuous_backup_keeps_every_time_on_the_way_forth_and_back() {
         roll_out(&mut cluster, &writers, names, binary).await;
         write_and_look_back(&cluster).await;
     }
-    finish_upgrade(&cluster, 5).await;
+    finish_upgrade(&cluster, 6).await;
     write_and_look_back(&cluster).await;
     writers.verify(&cluster.client(NYC[0])).await;
     assert_all_was_understood(&cluster);
