@@ -91,6 +91,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [fast-routes](fast-routes.md) | Routes run on every core |
 | [kept-connections](kept-connections.md) | `fetch` keeps its connections, and an effect can limit its runs |
 | [visitors-and-sign-in](visitors-and-sign-in.md) | Methods for anyone, a sign-in service's keys, and claims |
+| [one-token-one-tenant](one-token-one-tenant.md) | A token's audience and issuer choose its tenant, and what a service publishes never does |
 | [long-migrations](long-migrations.md) | A migration of any size runs in steps |
 | [change-feed](change-feed.md) | Every committed change, read from the backup's log |
 | [bulk-and-scheduled-work](bulk-and-scheduled-work.md) | `roost each`, and schedules that fire once |

@@ -10,8 +10,9 @@ export function isSameCaller(one: string | undefined, other: string | undefined)
 function callerOf(token: string | undefined): string | undefined {
   try {
     const [header, claims] = (token ?? "").split(".", 2).map(decode);
-    // The key gives the tenant that a token leaves out, and may have users of its own.
-    return JSON.stringify([header.kid, claims.iss, claims.tenant, claims.role, claims.sub]);
+    // The key, the audience and the issuer give the tenant that a token leaves out.
+    const { aud, iss, tenant, role, sub } = claims;
+    return JSON.stringify([header.kid, aud, iss, tenant, role, sub]);
   } catch {
     return undefined;
   }

@@ -19,7 +19,9 @@ async function tokensSent(t: TestContext, given: string[], ...failures: Step[]) 
 
 test("a write that may have applied is never retried as another caller", async (t) => {
   const first = jwt({});
-  const others = [{ sub: "bob" }, { role: "server" }, { tenant: "b" }].map((it) => jwt(it));
+  const others = [{ sub: "bob" }, { role: "server" }, { tenant: "b" }, { aud: "b" }].map((it) =>
+    jwt(it),
+  );
   for (const other of [...others, jwt({}, "another key"), "opaque"]) {
     assert.deepEqual(await tokensSent(t, [first, other], hangUp), [first, first]);
   }

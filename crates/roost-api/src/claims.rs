@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::{Map, Value};
+use serde_json::{Map, Number, Value};
 
 /// OAuth writes these as one string of words.
 const LISTS_OF_WORDS: [&str; 2] = ["scope", "scp"];
@@ -40,9 +40,7 @@ impl Claims {
     /// or be a list that has that. A required list or object asks for each of its parts.
     pub fn first_unmet<'a>(&self, required: &'a Map<String, Value>) -> Option<&'a str> {
         let is_met = |name: &str, wanted| match self.get(name) {
-            Some(Value::String(words)) if LISTS_OF_WORDS.contains(&name) => {
-                has(&words.split(' ').collect(), wanted)
-            }
+            Some(given) if LISTS_OF_WORDS.contains(&name) => has(&words(given), &words(wanted)),
             given => given.is_some_and(|given| has(given, wanted)),
         };
         required.iter().find(|(name, wanted)| !is_met(name, wanted)).map(|(name, _)| &**name)
@@ -64,6 +62,27 @@ impl Claims {
     }
 }
 
+/// Text with no word stays as it is, since an empty list would ask for nothing.
+fn words(value: &Value) -> Value {
+    match value {
+        Value::String(text) if !text.trim().is_empty() => text.split_whitespace().collect(),
+        Value::Array(all) => (all.iter())
+            .flat_map(|it| match words(it) {
+                Value::Array(words) if it.is_string() => words,
+                _ => vec![it.clone()],
+            })
+            .collect(),
+        other => other.clone(),
+    }
+}
+
+/// `2.0` is `2`, as far as a float holds each integer exactly.
+fn is_same_number(one: &Number, other: &Number) -> bool {
+    const EXACT_BELOW: f64 = (1_u64 << 53) as f64;
+    let exact = |number: &Number| number.as_f64().filter(|it| it.abs() < EXACT_BELOW);
+    one == other || exact(one).is_some_and(|it| Some(it) == exact(other))
+}
+
 fn has(given: &Value, wanted: &Value) -> bool {
     match (given, wanted) {
         (_, Value::Array(all)) => all.iter().all(|wanted| has(given, wanted)),
@@ -71,6 +90,7 @@ fn has(given: &Value, wanted: &Value) -> bool {
         (_, Value::Object(all)) => {
             all.iter().all(|(name, wanted)| given.get(name).is_some_and(|it| has(it, wanted)))
         }
+        (Value::Number(given), Value::Number(wanted)) => is_same_number(given, wanted),
         _ => given == wanted,
     }
 }
@@ -144,6 +164,7 @@ mod tests {
         let given = json!({
             "verified": true, "roles": ["gate", "bar"], "realm": {"roles": ["staff"]},
             "scope": "seats:read seats:hold", "title": "not staff", "asked": [["gate"]],
+            "scp": ["read", "hold"], "level": 2.0, "id": 9007199254740993_u64,
         });
         let claims = Claims::from(given.as_object().unwrap().clone());
         let meets = |it: &Value| claims.first_unmet(&requirement(it.clone()).unwrap()).is_none();
@@ -152,6 +173,9 @@ mod tests {
             json!({"roles": ["bar", "gate"]}),
             json!({"realm": {"roles": "staff"}}),
             json!({"scope": "seats:hold"}),
+            json!({"scope": "seats:hold  seats:read", "scp": "hold read"}),
+            json!({"scope": ["seats:read seats:hold"]}),
+            json!({"level": 2}),
         ] {
             assert!(meets(&met), "{met}");
             assert!(Claims::none().first_unmet(met.as_object().unwrap()).is_some());
@@ -162,6 +186,10 @@ mod tests {
             json!({"roles": ["gate", "office"]}),
             json!({"realm": "staff"}),
             json!({"scope": "seats"}),
+            json!({"scope": "seats:read seats:sell"}),
+            json!({"scope": " "}),
+            json!({"level": 2.5}),
+            json!({"id": 9007199254740992.0}),
             json!({"title": "staff"}),
             json!({"asked": "gate"}),
         ] {

@@ -70,6 +70,12 @@ pub trait Classes: Send + Sync {
     /// Runs one turn. A panic in the handler is caught and returned as [`Failure::Panicked`].
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure>;
 
+    /// Whether the caller passes the checks that a turn begins with. Those who do may share the answer of
+    /// a read. Classes that cannot tell leave it to the owner's turn.
+    fn admits(&self, _object: (&str, &str), _call: &Call, _asker: (&Caller, &Claims)) -> bool {
+        false
+    }
+
     /// How long one attempt at the effect may take.
     fn effect_timeout(&self, _name: &str) -> Duration {
         crate::limits::DEFAULT_EFFECT_TIMEOUT

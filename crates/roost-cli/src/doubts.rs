@@ -23,6 +23,8 @@ pub enum Doubt {
     MissingFiles,
     /// Files outside a confinement may keep what the object had before it
     OldBytes,
+    /// Two sign-in services of a tenant may give two people one name
+    SharedNames,
     /// The objects are not all of one moment
     TornCut,
     /// Imported objects may expire earlier than they would have

@@ -236,7 +236,7 @@ fn run(command: Command, app: App, doubts: &Doubts) -> Result<ExitCode> {
         Command::Restore(args) => block_on(backup::continuous::restore::run(args, doubts)),
         Command::Changes(args) => block_on(backup::changes::run(args, doubts)),
         Command::Token(args) => security::token::run(args),
-        Command::Key(args) => block_on(security::keys::run(args)),
+        Command::Key(args) => block_on(security::keys::run(args, doubts)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),
         Command::Set(args) => block_on(settings::set(args)),
         Command::Settings(args) => block_on(settings::show(args)),

@@ -27,6 +27,7 @@ mod threads;
 mod tickets;
 mod tls;
 mod token_key;
+mod token_source;
 
 pub use apps::{AppChange, Author, Bundle, Deploy, FileHash, TenantApp, Trial};
 pub use authority::{Authority, Identity, expiry_of};
@@ -39,7 +40,7 @@ pub use cluster::{
 pub use cluster_settings::{ClusterSettings, OwnSettings, Setting};
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
-pub use key_set::KeySet;
+pub use key_set::{KeySet, PublishedKeys};
 pub use layout::{HostKey, Layout};
 pub use past_spans::{PastSpans, ReleaseSpans, RunningSpans};
 pub use proxies::TrustedProxies;
@@ -47,4 +48,5 @@ pub use settings::{Https, SETTINGS_FILE, Settings};
 pub use share::Share;
 pub use threads::{MAX_CLIENT_THREADS, Threads};
 pub use tls::Tls;
-pub use token_key::{check_new_key, public_key};
+pub use token_key::{check_new_key, names_of, public_key};
+pub use token_source::TokenSource;

@@ -6,12 +6,15 @@
 use anyhow::{Result, bail, ensure};
 
 use super::class_names::belongs_to_nodes;
-use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey};
+use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey, TokenSource};
 
 impl ClusterConfig {
     /// The configuration as a new change would leave it. Fails if the cluster must not record it.
     pub fn with_proposal(&self, change: &ConfigChange) -> Result<Self> {
         self.check_restore(change)?;
+        if let ConfigChange::AddTokenKey(key) = change {
+            TokenSource::of_key(key).iter().try_for_each(|it| self.check_new_source(it))?;
+        }
         let mut next = self.clone();
         next.apply(change.clone())?;
         match change {

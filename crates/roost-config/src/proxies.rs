@@ -37,8 +37,15 @@ impl TrustedProxies {
     }
 
     fn has(&self, address: IpAddr) -> bool {
-        self.0.iter().any(|network| network.contains(&address))
+        self.0.iter().any(|&network| canonical(network).contains(&address))
     }
+}
+
+/// A peer's address is in its IPv4 form if it has one, so `::ffff:10.0.0.0/104` is `10.0.0.0/8`.
+fn canonical(network: IpNet) -> IpNet {
+    let IpNet::V6(mapped) = network else { return network };
+    let parts = mapped.addr().to_ipv4_mapped().zip(mapped.prefix_len().checked_sub(96));
+    parts.and_then(|(address, bits)| IpNet::new(address.into(), bits).ok()).unwrap_or(network)
 }
 
 /// Some proxies add the port, or brackets.
@@ -93,5 +100,18 @@ mod tests {
             assert_eq!(proxies.client_behind(peer.parse().unwrap(), &headers).to_string(), client);
         }
         assert!(TrustedProxies::try_from(vec!["proxy.example".into()]).is_err());
+    }
+
+    #[test]
+    fn an_ipv4_proxy_may_be_written_in_its_mapped_form() {
+        for (entry, is_trusted) in [
+            ("::ffff:10.0.0.1", true),
+            ("::ffff:10.0.0.0/104", true),
+            ("::ffff:10.0.0.2", false),
+            ("::/0", false),
+        ] {
+            let proxies = TrustedProxies::try_from(vec![entry.into()]).unwrap();
+            assert_eq!(proxies.has("10.0.0.1".parse().unwrap()), is_trusted, "{entry}");
+        }
     }
 }

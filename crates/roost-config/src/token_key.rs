@@ -1,9 +1,12 @@
 //! The public keys that tokens are signed with.
 
-use anyhow::Context;
-use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::Deserialize;
+use serde_json::Value;
 
 use super::{ClusterConfig, ConfigChange, TokenKey};
 
@@ -42,29 +45,51 @@ impl ClusterConfig {
 
 /// Refuses a key whose owner has marked it for anything but the signatures that it would verify here.
 pub fn check_new_key(key: &TokenKey) -> anyhow::Result<()> {
-    let algorithms: &[&str] = match public_key(key)?.1 {
+    let (algorithms, named) = (names_of(public_key(key)?.1), &key.jwk["alg"]);
+    ensure!(is_for_signatures(&key.jwk), "it is marked for another use");
+    ensure!(named.is_null() || algorithms.iter().any(|it| named == it), "it is for {named}");
+    Ok(())
+}
+
+pub(super) fn is_for_signatures(jwk: &Value) -> bool {
+    (jwk["use"].is_null() || jwk["use"] == "sig")
+        && jwk["key_ops"].as_array().is_none_or(|all| all.iter().any(|it| it == "verify"))
+}
+
+/// What a key or a token may call the algorithm of [`public_key`].
+pub fn names_of(algorithm: Algorithm) -> &'static [&'static str] {
+    match algorithm {
         Algorithm::EdDSA => &["EdDSA", "Ed25519"],
         Algorithm::ES256 => &["ES256"],
         _ => &["RS256"],
-    };
-    let (purpose, algorithm, operations) = (&key.jwk["use"], &key.jwk["alg"], &key.jwk["key_ops"]);
-    let is_for_tokens = (purpose.is_null() || purpose == "sig")
-        && (algorithm.is_null() || algorithms.iter().any(|name| algorithm == name))
-        && operations.as_array().is_none_or(|all| all.iter().any(|it| it == "verify"));
-    anyhow::ensure!(is_for_tokens, "it is marked for another use");
-    Ok(())
+    }
 }
 
 /// The key decides the algorithm. A token's own header never does.
 pub fn public_key(key: &TokenKey) -> anyhow::Result<(DecodingKey, Algorithm)> {
-    let jwk = Jwk::deserialize(&key.jwk)?;
-    let algorithm = match &jwk.algorithm {
-        AlgorithmParameters::OctetKeyPair(_) => Algorithm::EdDSA,
-        AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => {
-            Algorithm::ES256
-        }
-        AlgorithmParameters::RSA(_) => Algorithm::RS256,
+    let (jwk, algorithm) = well_formed(key.jwk.clone())?;
+    Ok((DecodingKey::from_jwk(&Jwk::deserialize(jwk)?)?, algorithm))
+}
+
+/// Writes the key's numbers as RFC 7518 has them, which not every library does. Fails if no signature
+/// could be checked with them.
+pub(super) fn well_formed(mut jwk: Value) -> anyhow::Result<(Value, Algorithm)> {
+    // Each number, with the bytes that it may have and those that it is padded to.
+    let (algorithm, numbers): (_, &[_]) = match (jwk["kty"].as_str(), jwk["crv"].as_str()) {
+        (Some("OKP"), Some("Ed25519")) => (Algorithm::EdDSA, &[("x", 1..=32, 32)]),
+        (Some("EC"), Some("P-256")) => (Algorithm::ES256, &[("x", 1..=32, 32), ("y", 1..=32, 32)]),
+        (Some("RSA"), _) => (Algorithm::RS256, &[("n", 256..=1024, 0), ("e", 1..=4, 0)]),
         _ => anyhow::bail!("its key is not for EdDSA, ES256 or RS256"),
     };
-    Ok((DecodingKey::from_jwk(&jwk)?, algorithm))
+    for (name, sizes, width) in numbers {
+        let text = jwk[name].as_str().with_context(|| format!("it has no `{name}`"))?;
+        let text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text);
+        let bytes = bytes.ok().with_context(|| format!("its `{name}` is not in base 64"))?;
+        let digits = &bytes[bytes.iter().take_while(|&&byte| byte == 0).count()..];
+        ensure!(sizes.contains(&digits.len()), "its `{name}` has {} bits", digits.len() * 8);
+        let zeros = vec![0; usize::saturating_sub(*width, digits.len())];
+        jwk[name] = BASE64_URL_SAFE_NO_PAD.encode([&zeros, digits].concat()).into();
+    }
+    Ok((jwk, algorithm))
 }

@@ -92,7 +92,7 @@ impl MethodDefinition {
         id: &str,
     ) -> Result<(), Failure> {
         self.audience.admit(caller, id)?;
-        // A gateway has checked those of a read. So one answer serves all who pass.
+        // A copy's reader has checked them by this code. A gateway of release 0.5.0 sends none with a read.
         let is_checked = self.read_only && claims.is_none();
         if is_checked { Ok(()) } else { self.claims.admit(caller, claims) }
     }

@@ -7,7 +7,7 @@
 //!
 //! All of this is ordinary rows and timers of the object, which one hidden method changes.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -238,7 +238,11 @@ impl<'a> Presence<'a> {
         let user = if let Caller::User(user) = self.invocation.caller { user } else { "" };
         let name = format!("{method}{}{user}", name_of(&args)?);
         let visitor = match self.visitors.get(&name) {
-            Some(visitor) => visitor,
+            Some(visitor) if user.is_empty() => visitor,
+            Some(visitor) => {
+                self.judge_claims(&visitor, &Call { method, args: args.into() }, run)?;
+                visitor
+            }
             None => match run(&Call { method, args: args.clone().into() })? {
                 MethodKind::Join { on_leave } => {
                     let read_as = self.reading_of(on_leave, &args);
@@ -259,6 +263,28 @@ impl<'a> Presence<'a> {
             self.visits.insert(&(since, visit), &name);
         }
         Ok(since)
+    }
+
+    /// A user's further visit may have another token. So it is refused if, on leaving, they could not join
+    /// with that one. A refusal that never looked at the claims, as of a full room, is only for newcomers.
+    fn judge_claims(
+        &self,
+        visitor: &Visitor,
+        join: &Call,
+        run: RunHook<'_>,
+    ) -> Result<(), Failure> {
+        let leave = Call { method: visitor.on_leave.clone(), args: visitor.args.clone().into() };
+        let attempt = |call| catch_unwind(AssertUnwindSafe(|| run(call)));
+        let joined = self.draft.rehearse(|| {
+            drop(attempt(&leave));
+            self.draft.has_read_claims.set(false);
+            attempt(join)
+        });
+        match joined {
+            _ if !self.draft.has_read_claims.get() => Ok(()),
+            Ok(verdict) => verdict.map(drop),
+            Err(panic) => resume_unwind(panic),
+        }
     }
 
     /// `None` if even this build would misread it, so that a visitor can always leave under its own.

@@ -41,6 +41,7 @@ impl<'a, C> Turn<'a, C> {
 
     /// What the calling user's token says. Any other caller has none, and neither has a callback.
     pub fn claims(&self) -> &'a Claims {
+        self.draft.has_read_claims.set(true);
         match (self.invocation.claims, self.caller()) {
             (Some(claims), Caller::User(_)) => claims,
             (None, Caller::User(_)) => limits::end_turn(crate::class::claims_unknown()),

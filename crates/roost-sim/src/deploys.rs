@@ -7,7 +7,8 @@ use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::watch::WatchInput;
 use roost_sdk::runtime::{
-    ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation, Release,
+    Call, Caller, Claims, ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation,
+    Release,
 };
 
 use crate::Sim;
@@ -43,6 +44,10 @@ impl Classes for WithDeploys {
 
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.compiled.class(name)
+    }
+
+    fn admits(&self, object: (&str, &str), call: &Call, asker: (&Caller, &Claims)) -> bool {
+        self.compiled.admits(object, call, asker)
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {

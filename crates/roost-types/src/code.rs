@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use roost_api::runtime::{ClassInfo, Classes, DeployNumber, Release};
+use roost_api::runtime::{Call, Caller, Claims, ClassInfo, Classes, DeployNumber, Release};
 
 use crate::bugs::Bug;
 use crate::ids::ObjectKey;
@@ -25,6 +25,14 @@ impl<'a> Code<'a> {
 
     pub fn class(&self) -> Option<&ClassInfo> {
         self.release.as_ref().map_or(self.host, |it| &*it.classes).class(self.object.class())
+    }
+
+    /// Whether it gives a user the right to the call. No other caller is asked.
+    pub fn admits(&self, call: &Call, caller: &Caller, claims: Option<&Claims>) -> bool {
+        let classes = self.release.as_ref().map_or(self.host, |it| &*it.classes);
+        let asker = (caller, claims.unwrap_or(Claims::none()));
+        !matches!(caller, Caller::User(_))
+            || classes.admits(self.object.class_and_id(), call, asker)
     }
 
     /// While this stays the same, so do the methods.

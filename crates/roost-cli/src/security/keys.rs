@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use roost_config::{ConfigChange, DEFAULT_AUDIENCE, KeySet, TokenKey, files};
+use roost_config::{ConfigChange, DEFAULT_AUDIENCE, KeySet, TokenKey, TokenSource, files};
 use serde_json::Value;
 
 use super::withdrawal::{connect, withdraw};
+use crate::doubts::{Doubt, Doubts};
 use crate::operator::TokenSigner;
 use crate::output::{self, Table};
 use crate::remote::{Remote, Targeted};
@@ -58,7 +59,7 @@ pub enum Action {
     },
 }
 
-pub async fn run(args: Targeted<Action>) -> Result<()> {
+pub async fn run(args: Targeted<Action>, doubts: &Doubts) -> Result<()> {
     let mut remote = connect(args.target, matches!(args.action, Action::Remove { .. })).await?;
     match args.action {
         Action::List => {}
@@ -68,12 +69,15 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
             operator.set_token_signer(&signer)?;
         }
         Action::Add { tenant, jwks: Some(url), audience, issuer, .. } => {
-            add_set(&mut remote, KeySet { tenant, url, audience, issuer }).await?;
+            add_set(&mut remote, KeySet { tenant, url, audience, issuer }, doubts).await?;
         }
         Action::Add { tenant, file, audience, issuer, servers, jwks: None } => {
             let file = file.expect("it is required");
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
             let key = TokenKey { audience: Some(audience), issuer, users_only: !servers, ..key };
+            TokenSource::of_key(&key)
+                .iter()
+                .try_for_each(|it| settle_names(&remote, it, doubts))?;
             remote.propose(ConfigChange::AddTokenKey(key)).await?;
         }
         Action::Set { id, servers } => limit(&mut remote, id, servers != Some(true)).await?,
@@ -107,11 +111,24 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     output::print(&table)
 }
 
-async fn add_set(remote: &mut Remote, set: KeySet) -> Result<()> {
+async fn add_set(remote: &mut Remote, set: KeySet, doubts: &Doubts) -> Result<()> {
     if !remote.config.key_sets.contains(&set) {
+        settle_names(remote, &TokenSource::of_set(&set), doubts)?;
         remote.propose(ConfigChange::AddKeySet(set)).await?;
     }
     Ok(())
+}
+
+/// Only the operator can know whether two services mean the same person by one `sub`.
+fn settle_names(remote: &Remote, new: &TokenSource<'_>, doubts: &Doubts) -> Result<()> {
+    if let Some(TokenSource { tenant, name, .. }) = remote.config.other_service_than(new) {
+        let reason = format!(
+            "`{tenant}` has had users from another sign-in service, {name}. Whoever has the same `sub` \
+             at the new one is the same user, with their objects and keys"
+        );
+        doubts.raise(Doubt::SharedNames, reason);
+    }
+    doubts.settle()
 }
 
 /// The tenants that have ever had a key set at this URL.

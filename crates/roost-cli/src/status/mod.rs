@@ -135,7 +135,7 @@ impl Status {
                 .chain(migrations::under_way(survey))
                 .chain(apps::lacks(survey))
                 .chain(settings::advice(remote, survey))
-                .chain(settings::advice_on_key_sets(survey))
+                .chain(settings::advice_on_key_sets(remote, survey))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,

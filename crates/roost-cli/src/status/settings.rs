@@ -1,5 +1,5 @@
 //! Nodes whose `node.toml` differs from the others', or from what `roost set` has put in its place. And
-//! key sets that cannot be fetched.
+//! key sets that cannot be fetched, or that overlap.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,13 +63,20 @@ pub fn advice(remote: &Remote, survey: &Survey) -> Vec<String> {
     advice
 }
 
-pub fn advice_on_key_sets(survey: &Survey) -> Vec<String> {
+pub fn advice_on_key_sets(remote: &Remote, survey: &Survey) -> Vec<String> {
     let failures = survey.answers().flat_map(|(_, report)| report.key_set_failures.iter().cloned());
-    let advice = BTreeMap::from_iter(failures).into_iter().map(|(url, why)| {
+    let failures = BTreeMap::from_iter(failures).into_iter();
+    let failures = failures.map(|(url, why)| format!("The key set at {url}: {}.", printable(&why)));
+    let overlaps = remote.config.overlapping_sources().into_iter().map(|[one, other]| {
+        let verdict = match (one.issuer, other.issuer) {
+            (Some(_), None) | (None, Some(_)) => "It is for the one that names its issuer",
+            _ => "It is refused",
+        };
         format!(
-            "The keys at {url} cannot be fetched, so the last ones stay in use: {}.",
-            printable(&why)
+            "One token can match both {} of `{}` and {} of `{}`. {verdict}. Add them again, each \
+             with its own --issuer or --audience.",
+            one.name, one.tenant, other.name, other.tenant
         )
     });
-    advice.collect()
+    failures.chain(overlaps).collect()
 }

@@ -50,6 +50,19 @@ async fn make_hall(cluster: &Cluster) {
 }
 
 #[tokio::test]
+async fn a_second_sign_in_service_shares_the_firsts_names_only_if_that_is_accepted() {
+    let (cluster, [first, next, other]) =
+        (Cluster::production().await, ["first", "next", "other"].map(Service::new));
+    for key in [first, next] {
+        assert_eq!(key.register(&cluster, &["--issuer", "one"]).await, None);
+    }
+    let doubt = other.register(&cluster, &["--issuer", "two"]).await.expect("names may clash");
+    assert!(doubt.contains("--accept shared-names"), "{doubt}");
+    let accepted = ["--issuer", "two", "--accept", "shared-names"];
+    assert_eq!(other.register(&cluster, &accepted).await, None);
+}
+
+#[tokio::test]
 async fn a_sign_in_services_own_claims_give_no_right_and_shut_nobody_out() {
     let (mut cluster, service) = (Cluster::production().await, Service::new("sso"));
     make_hall(&cluster).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_raft::Shards;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::request::{Location, Timing};
+use roost_types::request::{Location, Request, Timing};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{RegionalAnswer, RegionalRead, SnapshotMessage};
 use roost_types::{Code, Context};
@@ -64,7 +64,7 @@ impl Snapshots {
                         None => Some(read),
                     }
                 }
-                None => match holder {
+                None => match holder.filter(|_| needs_no_claims(cx, &read)) {
                     Some(holder) => {
                         self.reads.ask_holder(cx, out, holder, read);
                         None
@@ -249,15 +249,22 @@ impl Snapshots {
         } else if let Some(Location { shard, .. }) =
             location.or_else(|| router.locate(cx, shards, object))
             && shards.applied(shard).is_none()
+            && needs_no_claims(cx, &read)
             && let Some(follower) = self.relief.follower_to_ask(cx, (shards, router), shard)
         {
             read.asked_follower = Some((shard, follower));
             return self.reads.ask_holder(cx, out, follower, read);
         }
         cx.counters.snapshot_reads_forwarded += 1;
-        let request = read.question.into_read(read.min_version);
+        let request = Request { claims: read.claims, ..read.question.into_read(read.min_version) };
         router.on_request_since(cx, out, shards, (client, read.arrived), request);
     }
+}
+
+/// Claims go only to the owner, so no other node could admit a user who needs them.
+fn needs_no_claims(cx: &Context, read: &Read) -> bool {
+    let Watch { object, call, caller } = &read.question;
+    read.claims.is_none() || Code::of(&*cx.classes, object).admits(call, caller, None)
 }
 
 /// The object's shard, if this node can read that itself.

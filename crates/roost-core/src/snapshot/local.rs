@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use roost_api::runtime::{Caller, DeployNumber};
+use roost_api::runtime::{Caller, Claims, DeployNumber};
 use roost_types::bugs::Bug;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::{Answer, Location, Operation, Problem, Request, Response, Timing};
@@ -80,6 +80,7 @@ pub enum ReaderOutput<C> {
 pub(super) struct QueuedRead<C> {
     asker: Asker<C>,
     pub question: Watch,
+    claims: Option<Claims>,
     min_version: Version,
     /// At this reader.
     pub queued: Instant,
@@ -148,6 +149,7 @@ impl<C> LocalReader<C> {
             object,
             operation: Operation::SnapshotRead { call, min_version },
             caller,
+            claims,
             ..
         } = request
         else {
@@ -159,6 +161,7 @@ impl<C> LocalReader<C> {
         self.queue(QueuedRead {
             asker,
             question,
+            claims,
             min_version,
             queued: now,
             late_at,
@@ -170,10 +173,11 @@ impl<C> LocalReader<C> {
         let read = &lent.read;
         let (question, min_version, late_at) =
             (read.question.clone(), read.min_version, read.late_at());
-        let asker = Asker::Core(lent);
+        let (claims, asker) = (read.claims.clone(), Asker::Core(lent));
         self.queue(QueuedRead {
             asker,
             question,
+            claims,
             min_version,
             queued: now,
             late_at,
@@ -224,8 +228,11 @@ impl<C> LocalReader<C> {
             let published = |moment| Some((self.views.find(moment, object)?, moment.now.wall));
             let code = Code::of(&*self.views.classes, object);
             let found = read.found().cloned().or_else(|| self.moment.and_then(published));
-            let may_run =
-                |it: &ServableState| can_run(&code, &self.views.known_deploy, call, it.schema);
+            // Its gateway may have admitted it by another release than the one that would answer.
+            let may_run = |it: &ServableState| {
+                can_run(&code, &self.views.known_deploy, call, it.schema)
+                    && code.admits(call, &read.question.caller, read.claims.as_ref())
+            };
             let location = found.as_ref().map(|(state, _)| state.origin.location);
             let Some((state, time)) = found.filter(|(state, _)| may_run(state)) else {
                 let end = if read.found().is_some() {
@@ -324,7 +331,10 @@ impl<C> LocalReader<C> {
             }
             Asker::Client { client, .. } => match end.into_response() {
                 Some(response) => ReaderOutput::Respond(client, response),
-                None => ReaderOutput::ToCore(client, read.question.into_read(read.min_version)),
+                None => {
+                    let request = read.question.into_read(read.min_version);
+                    ReaderOutput::ToCore(client, Request { claims: read.claims, ..request })
+                }
             },
         });
     }

@@ -141,6 +141,7 @@ impl Snapshots {
             object,
             operation: Operation::SnapshotRead { call, min_version },
             caller,
+            claims,
             ..
         } = request
         else {
@@ -150,7 +151,8 @@ impl Snapshots {
         let follows_owner =
             self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
         let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
-        self.reads.ready.push_back(Read::new(now, reader, question, min_version, follows_owner));
+        let read = Read::new(now, reader, question, min_version, follows_owner);
+        self.reads.ready.push_back(Read { claims, ..read });
         None
     }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use roost_api::runtime::Claims;
 use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
@@ -37,6 +38,8 @@ pub enum Reader {
 pub struct Read {
     pub reader: Reader,
     pub question: Watch,
+    /// A user's. Another gateway sends none, so only a method that requires none is answered for it.
+    pub claims: Option<Claims>,
     pub min_version: Version,
     /// Its gateway has just dealt with the object's owner, whose prompt push is on its way.
     pub follows_owner: bool,
@@ -57,7 +60,17 @@ impl Read {
         follows_owner: bool,
     ) -> Self {
         let (wait_until, asked_follower, arrived) = (None, None, now);
-        Self { reader, question, min_version, follows_owner, wait_until, asked_follower, arrived }
+        let claims = None;
+        Self {
+            reader,
+            question,
+            claims,
+            min_version,
+            follows_owner,
+            wait_until,
+            asked_follower,
+            arrived,
+        }
     }
 
     /// When it is refused, if its turn has not begun.

@@ -241,7 +241,8 @@ async fn propose(node: &Control, proposal: Proposal) -> Result<(), Problem> {
     if let ConfigChange::AddTokenKey(key) = &change {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
                       or its `use`, `alg` or `key_ops` says that it is for something else";
-        check_new_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
+        check_new_key(key)
+            .map_err(|why| Problem::new(422, "bad_key", format!("{detail}: {why}")))?;
     }
     if let ConfigChange::AddKeySet(set) = &change {
         // Otherwise it is a repeat, or the ledger will refuse it.

@@ -10,7 +10,7 @@ use roost_sdk::{Cell, State, Timestamp, Turn, class};
 /// A key that the service has dropped is trusted until the next of these.
 pub const FETCH_EVERY: Duration = Duration::from_mins(1);
 /// However many tokens name keys that the set lacks.
-const FETCHES_APART: Duration = Duration::from_secs(5);
+pub const FETCHES_APART: Duration = Duration::from_secs(5);
 /// Less than the above, so no two overlap.
 pub const FETCH_WITHIN: Duration = Duration::from_secs(4);
 
@@ -35,7 +35,7 @@ pub struct Fetched {
 #[roost_sdk::data]
 pub struct Standing {
     pub latest: Option<Fetched>,
-    /// Why the last fetch failed, if it did.
+    /// Why the last fetch failed, or what is wrong with the keys that it gave.
     pub failure: Option<String>,
     /// The caller is to fetch, and to give this time with the result.
     pub own_turn: Option<Timestamp>,
@@ -49,8 +49,9 @@ impl KeptKeySet {
     #[roost(internal)]
     pub fn ask(&mut self, turn: &mut Turn<Self>, is_wanted: bool) -> Standing {
         let (now, begun, latest) = (turn.now(), self.begun.get(), self.latest.get());
+        // A turn that brought no keys may have fallen to the one node that cannot fetch them.
         let due = match &latest {
-            Some(latest) if !is_wanted => begun.max(latest.at) + FETCH_EVERY,
+            Some(latest) if !is_wanted && begun <= latest.at => latest.at + FETCH_EVERY,
             _ => begun + FETCHES_APART,
         };
         let own_turn = Some(now).filter(|&now| due <= now);
@@ -61,7 +62,15 @@ impl KeptKeySet {
 
     /// A node that was paused may report long after others have, and then changes nothing.
     #[roost(internal)]
-    pub fn report(&mut self, began: Timestamp, keys: Option<Vec<String>>, failure: Option<String>) {
+    pub fn report(
+        &mut self,
+        turn: &mut Turn<Self>,
+        began: Timestamp,
+        keys: Option<Vec<String>>,
+        failure: Option<String>,
+    ) {
+        // A set's first fetch is dated by its node's clock.
+        let began = began.min(turn.now());
         if began >= self.ended.get() {
             self.ended.set(&began);
             self.failure.set(&failure);
@@ -98,5 +107,28 @@ mod tests {
         let Standing { latest, failure, own_turn, is_being_fetched } = ask(true);
         assert_eq!(latest.unwrap().keys, ["new"]);
         assert!(failure.is_some() && own_turn.is_none() && !is_being_fetched);
+    }
+
+    #[test]
+    fn a_turn_that_fails_or_is_never_reported_puts_off_no_other_node() {
+        let world = World::new(App::new().with_class::<KeptKeySet>()).itself();
+        let turn = |is_wanted| world.call("set", KeptKeySet::CALL.ask(is_wanted)).unwrap().own_turn;
+        let report = |began, keys| world.call("set", KeptKeySet::CALL.report(began, keys, None));
+        report(turn(false).unwrap(), Some(Vec::new())).unwrap();
+        world.advance(FETCHES_APART);
+        report(turn(true).unwrap(), None).unwrap();
+        for _ in 0..2 {
+            world.advance(FETCHES_APART);
+            assert!(turn(false).is_some() && turn(true).is_none());
+        }
+    }
+
+    #[test]
+    fn a_report_from_a_fast_clock_shuts_out_no_later_one() {
+        let world = World::new(App::new().with_class::<KeptKeySet>()).itself();
+        let ahead = world.now() + Duration::from_hours(1);
+        world.call("set", KeptKeySet::CALL.report(ahead, Some(Vec::new()), None)).unwrap();
+        world.advance(FETCH_EVERY);
+        assert!(world.call("set", KeptKeySet::CALL.ask(false)).unwrap().own_turn.is_some());
     }
 }

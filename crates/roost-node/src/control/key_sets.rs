@@ -2,7 +2,8 @@
 //!
 //! A node has them in memory, so no token with a known key waits for anything. It asks [their
 //! object](super::kept_key_set) now and then, and when a token names a key that it lacks. The last keys that were fetched
-//! stay good for as long as the service is down. A node that cannot reach the object fetches by itself.
+//! stay good for as long as the service is down. A node that cannot reach the object fetches by itself, and
+//! if it reaches neither, it soon takes none of the set's tokens.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -13,10 +14,11 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use roost_config::{ClusterConfig, KeySet, SYSTEM_TENANT, TokenKey};
+use quick_cache::unsync::Cache;
+use roost_config::{KeySet, PublishedKeys, SYSTEM_TENANT, TokenKey};
 use roost_core::ids::ObjectKey;
 use roost_core::request::Operation;
-use roost_core::time::{Instant, Timestamp};
+use roost_core::time::{Now, Timestamp};
 use roost_sdk::{Class, limits};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -24,22 +26,36 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::kept_key_set::{FETCH_EVERY, FETCH_WITHIN, Fetched, KeptKeySet, Standing};
+use super::kept_key_set::{FETCH_WITHIN, FETCHES_APART, Fetched, KeptKeySet, Standing};
+use super::key_age::KeyAge;
 use crate::clock;
 use crate::control::Control;
 use crate::exec::releases::fetch::GuardedFetch;
 use crate::reply::Problem;
 
-const ASK_EVERY: Duration = Duration::from_secs(15);
+/// So a dropped key goes within 90 s, even if the first turn to fetch fails.
+const ASK_EVERY: Duration = Duration::from_secs(8);
 /// However many tokens name keys that the node lacks.
 const ASKS_APART: Duration = Duration::from_secs(1);
 const AWAIT_OTHERS_FETCH_EVERY: Duration = Duration::from_millis(100);
 /// A gateway answers within 5 s.
 const TOKEN_WAITS_FOR: Duration = Duration::from_secs(3);
 const MAX_FAILURE_BYTES: usize = 500;
+/// A service may show a key this long after it has signed with it, as through a cache.
+const PUBLISHED_WITHIN: Duration = Duration::from_secs(10);
+const REMEMBERED_STRAYS: usize = 10_000;
 
-#[derive(Default)]
-pub struct KeySets(Mutex<HashMap<KeySet, Followed>>);
+pub struct KeySets {
+    sets: Mutex<HashMap<KeySet, Followed>>,
+    /// When the node first met each token that no key verifies, by its hash.
+    strays: Mutex<Cache<u64, Timestamp>>,
+}
+
+impl Default for KeySets {
+    fn default() -> Self {
+        Self { sets: Mutex::default(), strays: Cache::new(REMEMBERED_STRAYS).into() }
+    }
+}
 
 type Followed = watch::Sender<Known>;
 
@@ -67,6 +83,7 @@ pub struct PublishedKey {
     pub key: TokenKey,
     pub set: KeySet,
     is_dropped: AtomicBool,
+    is_in_doubt: AtomicBool,
 }
 
 impl PublishedKey {
@@ -74,20 +91,32 @@ impl PublishedKey {
     pub fn is_dropped(&self) -> bool {
         self.is_dropped.load(Relaxed)
     }
+
+    /// It may have been dropped, and the node would not have heard.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(Relaxed)
+    }
 }
 
 impl KeySets {
-    pub fn keys_named(&self, config: &ClusterConfig, id: &str) -> Vec<Arc<PublishedKey>> {
-        let (all, mut keys) = (self.0.lock(), Vec::new());
-        for known in config.key_sets.iter().filter_map(|set| all.get(set)) {
-            keys.extend(known.borrow().keys.iter().filter(|it| it.key.id == id).cloned());
-        }
-        keys
+    /// The set's keys of that id, and when they were fetched. `None` if the node has yet to get the set.
+    pub fn keys_named(
+        &self,
+        set: &KeySet,
+        id: &str,
+    ) -> Option<(Vec<Arc<PublishedKey>>, Timestamp)> {
+        let all = self.sets.lock();
+        let known = all.get(set)?.borrow();
+        Some((known.keys.iter().filter(|it| it.key.id == id).cloned().collect(), known.fetched?))
     }
 
-    /// When the node's keys of this set were fetched, if it has any.
-    pub fn fetched(&self, set: &KeySet) -> Option<Timestamp> {
-        self.0.lock().get(set)?.borrow().fetched
+    /// Whether a token's key may yet be published, though a fetch of that date lacks it. What the token
+    /// says of its own age is no guide, since issuers set that back.
+    pub fn may_yet_show_key_of(&self, token: &str, fetched: Timestamp) -> bool {
+        let (hash, mut strays) = (xxhash_rust::xxh3::xxh3_64(token.as_bytes()), self.strays.lock());
+        let first_met = strays.get(&hash).copied().unwrap_or_else(clock::wall);
+        strays.insert(hash, first_met);
+        fetched < first_met + PUBLISHED_WITHIN
     }
 
     /// Waits for a fresh look at the set, unless the node has just taken one.
@@ -103,28 +132,26 @@ impl KeySets {
         let _ = timeout(TOKEN_WAITS_FOR, looked).await;
     }
 
-    /// The URL of each set whose last fetch failed, and why.
+    /// The URL of each set whose last fetch failed or gave unusable keys, and what was wrong.
     pub fn failures(&self) -> Vec<(String, String)> {
         let failure = |(set, known): (&KeySet, &Followed)| {
             Some((set.url.clone(), known.borrow().failure.clone()?))
         };
-        self.0.lock().iter().filter_map(failure).collect()
+        self.sets.lock().iter().filter_map(failure).collect()
     }
 
     fn followed(&self, set: &KeySet) -> Followed {
-        self.0.lock().entry(set.clone()).or_default().clone()
+        self.sets.lock().entry(set.clone()).or_default().clone()
     }
 }
 
 impl Known {
     fn take(&mut self, set: &KeySet, Fetched { at, keys }: Fetched) {
-        if Some(at) < self.fetched {
-            return;
-        }
         let mut earlier = std::mem::take(&mut self.keys);
         for key in keys.iter().filter_map(|jwk| Some(set.key(serde_json::from_str(jwk).ok()?))) {
             let same = earlier.iter().position(|it| it.key == key).map(|it| earlier.remove(it));
-            let new = || PublishedKey { key, set: set.clone(), is_dropped: false.into() }.into();
+            let (is_dropped, is_in_doubt) = Default::default();
+            let new = || PublishedKey { key, set: set.clone(), is_dropped, is_in_doubt }.into();
             self.keys.push(same.unwrap_or_else(new));
         }
         earlier.iter().for_each(|it| it.is_dropped.store(true, Relaxed));
@@ -138,13 +165,13 @@ pub(super) async fn follow_all(node: Control) {
     loop {
         let sets = configs.borrow_and_update().key_sets.clone();
         tasks.extract_if(|set, _| !sets.contains(set)).for_each(|(_, task)| task.abort());
-        for (_, known) in node.key_sets.0.lock().extract_if(|set, _| !sets.contains(set)) {
+        for (_, known) in node.key_sets.sets.lock().extract_if(|set, _| !sets.contains(set)) {
             known.borrow().keys.iter().for_each(|it| it.is_dropped.store(true, Relaxed));
         }
         for set in sets {
             tasks.entry(set).or_insert_with_key(|set| {
                 let (node, known) = (node.clone(), node.key_sets.followed(set));
-                let follower = Follower { node, set: set.clone(), known, fetched_alone: None };
+                let follower = Follower { node, set: set.clone(), known, age: KeyAge::default() };
                 tokio::spawn(follower.run()).abort_handle()
             });
         }
@@ -158,54 +185,85 @@ struct Follower {
     node: Control,
     set: KeySet,
     known: Followed,
-    fetched_alone: Option<Instant>,
+    age: KeyAge,
 }
+
+enum Look {
+    Done,
+    WastedTurn,
+}
+
+/// What a fetch gave: keys, if it succeeded, and what the operator should know.
+type Yield = (Option<Vec<String>>, Option<String>);
 
 impl Follower {
     async fn run(mut self) {
         let mut changes = self.known.subscribe();
         loop {
             let is_wanted = self.known.borrow().phase == Phase::Wanted;
-            self.look(is_wanted).await;
-            if is_wanted {
+            let rest = match self.look(is_wanted).await {
+                // Every other node asks meanwhile, so one that cannot fetch does not take each turn.
+                Look::WastedTurn => Some(FETCHES_APART + ASK_EVERY),
+                Look::Done => is_wanted.then_some(ASKS_APART),
+            };
+            let is_in_doubt = self.age.is_in_doubt(clock::instant());
+            self.known
+                .borrow()
+                .keys
+                .iter()
+                .for_each(|it| it.is_in_doubt.store(is_in_doubt, Relaxed));
+            if let Some(rest) = rest {
                 self.known.send_modify(|it| it.phase = Phase::Resting);
-                sleep(ASKS_APART).await;
+                sleep(rest).await;
                 self.known.send_modify(|it| it.phase = Phase::Calm);
+                if rest > ASK_EVERY {
+                    continue;
+                }
             }
             let wanted = async { drop(changes.wait_for(|it| it.phase == Phase::Wanted).await) };
             let _ = timeout(ASK_EVERY.mul_f64(0.5 + fastrand::f64() / 2.0), wanted).await;
         }
     }
 
-    async fn look(&mut self, is_wanted: bool) {
-        let ask =
-            || call::<Standing>(&self.node, &self.set, "ask", json!({"is_wanted": is_wanted}));
-        while let Ok(Standing { latest, failure, own_turn, is_being_fetched }) = ask().await {
-            self.note(latest, failure);
+    async fn look(&mut self, is_wanted: bool) -> Look {
+        let args = json!({"is_wanted": is_wanted});
+        while let Ok(standing) = call(&self.node, &self.set, "ask", args.clone()).await {
+            let Standing { latest, failure, own_turn, is_being_fetched } = standing;
+            let is_latest = self.age.on_answer(now(), latest.as_ref().map(|it| it.at));
+            self.note(latest.filter(|_| is_latest), failure);
             if let Some(began) = own_turn {
-                let fetched = self.fetch(began).await;
-                // If this is lost, another node fetches in its turn.
-                return drop(report(&self.node, &self.set, began, fetched).await);
+                let fetched = self.fetch(Now { wall: began, ..now() }).await;
+                let has_keys = fetched.0.is_some();
+                let is_reported = report(&self.node, &self.set, began, fetched).await.is_ok();
+                return if has_keys && is_reported { Look::Done } else { Look::WastedTurn };
             } else if !(is_wanted && is_being_fetched) {
-                return;
+                return Look::Done;
             }
             sleep(AWAIT_OTHERS_FETCH_EVERY).await;
         }
-        let now = clock::now();
-        let is_fresh = self.known.borrow().fetched.is_some_and(|it| now.wall < it + FETCH_EVERY);
-        if (is_wanted || !is_fresh)
-            && self.fetched_alone.is_none_or(|it| it + FETCH_EVERY <= now.instant)
-        {
-            self.fetched_alone = Some(now.instant);
-            let _ = self.fetch(now.wall).await;
+        if self.age.on_silence(clock::instant(), is_wanted) {
+            self.fetch(now()).await;
         }
+        Look::Done
     }
 
-    async fn fetch(&self, began: Timestamp) -> Result<Vec<String>, String> {
-        let fetched = fetch(&self.node, &self.set).await;
-        let latest = fetched.clone().ok().map(|keys| Fetched { at: began, keys });
-        self.note(latest, fetched.clone().err());
-        fetched.inspect_err(|why| tracing::warn!(url = self.set.url, why, "keys cannot be fetched"))
+    async fn fetch(&mut self, began: Now) -> Yield {
+        let (keys, failure) = match fetch(&self.node, &self.set).await {
+            Ok((keys, flaw)) => (Some(keys), flaw),
+            Err(why) => {
+                (None, Some(format!("it cannot be fetched, so its last keys stay in use: {why}")))
+            }
+        };
+        if keys.is_some() {
+            self.age.on_own_fetch(began);
+        }
+        if let Some(why) =
+            failure.as_ref().filter(|&it| self.known.borrow().failure.as_ref() != Some(it))
+        {
+            tracing::warn!(url = self.set.url, why, "a key set needs attention");
+        }
+        self.note(keys.clone().map(|keys| Fetched { at: began.wall, keys }), failure.clone());
+        (keys, failure)
     }
 
     fn note(&self, latest: Option<Fetched>, failure: Option<String>) {
@@ -216,21 +274,26 @@ impl Follower {
     }
 }
 
+/// By the cluster's clock, which the set's object dates its fetches by.
+fn now() -> Now {
+    Now { instant: clock::instant(), wall: clock::wall() }
+}
+
 /// Fetches a set that is about to be added, so that a wrong URL is told at once.
 pub async fn fetch_first(node: &Control, set: &KeySet) -> Result<(), Problem> {
     let began = clock::wall();
     let why = match fetch(node, set).await {
-        Ok(keys) if keys.is_empty() => "it has no public key for EdDSA, ES256 or RS256".into(),
-        Ok(keys) => return report(node, set, began, Ok(keys)).await,
+        Ok((keys, Some(flaw))) if keys.is_empty() => flaw,
+        Ok((keys, flaw)) => return report(node, set, began, (Some(keys), flaw)).await,
         Err(why) => why,
     };
     Err(Problem::new(422, "bad_key", format!("the key set at {} cannot be used: {why}", set.url)))
 }
 
-async fn fetch(node: &Control, set: &KeySet) -> Result<Vec<String>, String> {
+async fn fetch(node: &Control, set: &KeySet) -> Result<(Vec<String>, Option<String>), String> {
     let fetching = async {
         let request = http::Request::get(&set.url).header("accept", "application/json, */*");
-        let request = request.body(Bytes::new())?;
+        let request = request.header("accept-encoding", "identity").body(Bytes::new())?;
         let (url, fetcher) = (request.uri(), GuardedFetch::of(node.folder()));
         ensure!(
             url.scheme_str() == Some("https")
@@ -241,7 +304,9 @@ async fn fetch(node: &Control, set: &KeySet) -> Result<Vec<String>, String> {
         let answer =
             answer.ok().with_context(|| format!("it gave no answer in {FETCH_WITHIN:?}"))??;
         ensure!(answer.status() == 200, "it answered {}", answer.status());
-        Ok(set.usable_keys(answer.body())?.iter().map(Value::to_string).collect())
+        let PublishedKeys { usable, flaw } = set.read_keys(answer.body())?;
+        let flaw = flaw.map(|it| limits::shorten(it, MAX_FAILURE_BYTES));
+        Ok((usable.iter().map(Value::to_string).collect(), flaw))
     };
     fetching.await.map_err(|why| limits::shorten(format!("{why:#}"), MAX_FAILURE_BYTES))
 }
@@ -250,9 +315,8 @@ async fn report(
     node: &Control,
     set: &KeySet,
     began: Timestamp,
-    fetched: Result<Vec<String>, String>,
+    (keys, failure): Yield,
 ) -> Result<(), Problem> {
-    let (keys, failure) = (fetched.as_ref().ok(), fetched.as_ref().err());
     call(node, set, "report", json!({"began": began, "keys": keys, "failure": failure})).await
 }
 

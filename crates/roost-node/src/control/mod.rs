@@ -7,11 +7,13 @@ pub(crate) mod backup_progress;
 pub(crate) mod blocks;
 pub mod bookmarks;
 pub mod catalog;
+pub(crate) mod catch_up;
 pub mod claims;
 mod deploys;
 pub(crate) mod drains;
 pub mod ids;
 mod kept_key_set;
+mod key_age;
 pub(crate) mod key_sets;
 mod landmarks;
 pub(crate) mod ledger;
@@ -50,6 +52,7 @@ pub(crate) struct ControlState {
     pub exec: Exec,
     pub net: Net,
     pub key_sets: key_sets::KeySets,
+    catch_up: catch_up::CatchUp,
     /// The numbers that runs of `roost drain` drew for themselves.
     drains: Mutex<BTreeSet<u64>>,
 }
@@ -62,6 +65,7 @@ impl Control {
             exec,
             net,
             key_sets: Default::default(),
+            catch_up: Default::default(),
             drains: Mutex::default(),
         })
     }

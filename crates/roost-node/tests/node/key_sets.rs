@@ -6,7 +6,7 @@ use std::time::Instant;
 use futures_util::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use parking_lot::Mutex;
-use roost_config::{ConfigChange, KeySet, Setting};
+use roost_config::{ConfigChange, KeySet, Mode, Quota, Setting, TokenKey};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -114,7 +114,7 @@ async fn a_new_key_is_taken_up_and_a_dropped_one_ends_its_watches() {
         assert_eq!(read(&cluster, 0, &token(&old, wrong)).await.refusal(), (401, "bad_token"));
     }
     let forged = token(&Signer::new("old"), json!({}));
-    assert_eq!(read(&cluster, 0, &forged).await.refusal(), (401, "bad_token"));
+    assert_eq!(read(&cluster, 0, &forged).await.refusal(), (401, "unknown_key"));
 
     service.publish(&[&new]);
     until_all_answer(&cluster, &token(&new, json!({})), 200).await;
@@ -133,7 +133,7 @@ async fn keys_outlast_the_services_outage_and_a_restart_of_every_node() {
     let service = Service::start("default", &[&key]).await;
     service.register(&admin).await;
     service.state.lock().keys = None;
-    let (known, unknown) = (token(&key, json!({})), token(&Signer::new("next"), json!({})));
+    let (known, unknown) = (token(&key, json!({})), token(&Signer::new("next"), json!({"iat": 1})));
     until_all_answer(&cluster, &known, 200).await;
     eventually("the failure is reported", async || {
         let refusal = read(&cluster, 0, &unknown).await;
@@ -182,7 +182,6 @@ async fn a_flood_of_unknown_keys_at_every_node_makes_one_fetch_in_five_seconds()
             let made_up = Signer::new(format!("{node}-{nth}").leak());
             let refusal = read(&cluster, node % 5, &token(&made_up, json!({"iat": 1}))).await;
             assert_eq!(refusal.refusal(), (401, "unknown_key"));
-            assert_eq!(refusal.json["retryable"], false, "a fetch since it was issued lacks it");
         }
     };
     join_all((0..10).map(flood)).await;
@@ -190,25 +189,110 @@ async fn a_flood_of_unknown_keys_at_every_node_makes_one_fetch_in_five_seconds()
 }
 
 #[tokio::test]
-async fn a_set_is_fetched_only_where_its_tenants_app_may_go_and_takes_no_other_tenants_users() {
+async fn a_token_is_refused_for_good_only_by_keys_that_were_fetched_after_it_came() {
+    let ((cluster, admin), [old, new]) = (with_admin().await, ["same", "same"].map(Signer::new));
+    let service = Service::start("default", &[&old]).await;
+    service.register(&admin).await;
+    until_all_answer(&cluster, &token(&old, json!({})), 200).await;
+    service.publish(&[&new]);
+    let backdated = token(&new, json!({"iat": 1}));
+    eventually("the new key is taken up", async || {
+        let reply = read(&cluster, 0, &backdated).await;
+        assert!(reply.status == 200 || reply.json["retryable"] == true, "{}", reply.text);
+        reply.status == 200
+    })
+    .await;
+
+    let dropped = token(&old, json!({"jti": 2}));
+    eventually("the dropped key's token is refused for good", async || {
+        let refusal = read(&cluster, 0, &dropped).await;
+        assert_eq!(refusal.refusal(), (401, "unknown_key"));
+        refusal.json["retryable"] == false
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_set_that_has_lost_its_keys_is_reported() {
     let ((cluster, admin), key) = (with_admin().await, Signer::new("key"));
+    let service = Service::start("default", &[&key]).await;
+    service.register(&admin).await;
+    service.publish(&[]);
+    eventually("the node reports it", async || {
+        read(&cluster, 0, &token(&Signer::new("next"), json!({}))).await;
+        admin.get("/v1/admin/node").await.json["key_set_failures"].to_string().contains("no key")
+    })
+    .await;
+}
+
+async fn until_refused_for(admin: &Client, change: ConfigChange, reason: &str) {
+    eventually("it is refused", async || {
+        let after =
+            admin.get("/v1/admin/charter").await.json["amendments"].as_array().unwrap().len();
+        let proposal = json!({"after": after, "amendment": change}).to_string();
+        let reply = admin.send("PUT", "/v1/admin/amendments", proposal).await;
+        assert_ne!(reply.status, 200, "{change:?}");
+        reply.text.contains(reason)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_set_is_fetched_only_where_its_tenants_app_may_go() {
+    let ((_cluster, admin), key) = (with_admin().await, Signer::new("key"));
     let (own, rivals) =
         (Service::start("default", &[&key]).await, Service::start("rival", &[&key]).await);
     own.register(&admin).await;
     for url in [rivals.set.url.clone(), rivals.set.url.replace("http:", "https:")] {
-        let change = ConfigChange::AddKeySet(KeySet { url, ..rivals.set.clone() });
-        eventually("it is refused", async || {
-            let after =
-                admin.get("/v1/admin/charter").await.json["amendments"].as_array().unwrap().len();
-            let proposal = json!({"after": after, "amendment": change}).to_string();
-            admin.send("PUT", "/v1/admin/amendments", proposal).await.text.contains("private_hosts")
-        })
-        .await;
+        let set = KeySet { url, issuer: Some("rival".into()), ..rivals.set.clone() };
+        until_refused_for(&admin, ConfigChange::AddKeySet(set), "private_hosts").await;
     }
     assert_eq!(rivals.fetches(), 0);
+}
 
-    let ann = token(&key, json!({}));
-    until_all_answer(&cluster, &ann, 200).await;
-    rivals.register(&admin).await;
-    until_all_answer(&cluster, &ann, 401).await;
+#[tokio::test]
+async fn no_key_or_set_is_added_that_could_match_another_tenants_tokens() {
+    let ((_cluster, admin), key) = (with_admin().await, Signer::new("key"));
+    let (own, rivals) =
+        (Service::start("default", &[&key]).await, Service::start("rival", &[&key]).await);
+    own.register(&admin).await;
+    for issuer in [None, Some(ISSUER.to_owned())] {
+        let set = KeySet { issuer: issuer.clone(), ..rivals.set.clone() };
+        let audience = Some(set.audience.clone());
+        let copy = TokenKey { audience, issuer, ..key.public_key(Some("rival")) };
+        for change in [ConfigChange::AddKeySet(set), ConfigChange::AddTokenKey(copy)] {
+            until_refused_for(&admin, change, "tenant `default`").await;
+        }
+    }
+}
+
+/// Release 0.5.0 let such sets be added.
+#[tokio::test]
+async fn what_a_service_publishes_never_decides_which_tenant_a_token_is_for() {
+    let [ours, key, announced, rivals] = ["ours", "key", "announced", "rivals"].map(Signer::new);
+    let shop = Service::start("default", &[&key]).await;
+    let rival = Service::start("rival", &[&rivals, &key, &announced]).await;
+    let mut plan = Cluster::plan(Mode::Production, 0.0);
+    plan.config.token_keys = vec![ours.public_key(None)];
+    plan.config.tenants.insert("rival".into(), Quota::default());
+    plan.settings.iter_mut().for_each(|it| it.private_hosts = vec!["127.0.0.1".into()]);
+    let open = |service: &Service, audience: &str| KeySet {
+        audience: audience.into(),
+        issuer: None,
+        ..service.set.clone()
+    };
+    plan.config.key_sets =
+        vec![shop.set.clone(), open(&rival, "tickets"), open(&shop, "both"), open(&rival, "both")];
+    let cluster = plan.launch().await;
+    bearing(&cluster.client(0), &ours.sign("server", "shop", "default", 600)).add("c@a", 7).await;
+
+    let (ann, bob) = (token(&key, json!({})), token(&rivals, json!({"iss": "rival"})));
+    for (token, total) in [(bob, 0), (ann, 7)] {
+        until_all_answer(&cluster, &token, 200).await;
+        assert_eq!(read(&cluster, 0, &token).await.result(), total);
+    }
+    let early = token(&announced, json!({}));
+    assert_eq!(read(&cluster, 0, &early).await.refusal(), (401, "unknown_key"));
+    let of_either = token(&announced, json!({"aud": "both"}));
+    assert_eq!(read(&cluster, 0, &of_either).await.refusal(), (401, "bad_token"));
 }

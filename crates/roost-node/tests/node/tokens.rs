@@ -34,7 +34,8 @@ impl Signer {
     }
 
     pub fn sign_parts(&self, mut header: Value, claims: Value) -> String {
-        (header["alg"], header["kid"]) = ("EdDSA".into(), self.0.into());
+        header["kid"] = self.0.into();
+        header.as_object_mut().unwrap().entry("alg").or_insert("EdDSA".into());
         let signed = [header, claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.to_string()));
         let signed = signed.join(".");
         let signature = BASE64_URL_SAFE_NO_PAD.encode(self.1.sign(signed.as_bytes()).unwrap());

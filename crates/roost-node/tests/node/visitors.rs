@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::claims::DOOR;
 use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 use crate::streams::{Events, Socket};
 use crate::tokens::{Signer, bearing, production};
 
@@ -109,4 +109,53 @@ async fn a_public_route_takes_a_bearer_that_was_never_meant_for_the_cluster_for_
     // Its sender may have been a user a moment ago, and a keyed write that it repeats would apply again.
     let expired = bearing(&client, &ours.sign("user", "ann", "default", -1));
     assert_eq!(expired.send("POST", "/hook", "").await.refusal(), (401, "token_expired"));
+}
+
+#[tokio::test]
+async fn a_token_of_a_trusted_key_is_no_visitors_whatever_algorithm_it_names() {
+    let (cluster, ours, _) = production().await;
+    let hook = async |alg| {
+        let token = ours.sign_parts(json!({"alg": alg}), json!({"sub": "ann", "exp": 1e10}));
+        bearing(&cluster.client(0), &token).send("POST", "/hook", "").await
+    };
+    assert_eq!(hook("Ed25519").await.json, json!({"User": "ann"}));
+    for alg in ["ES512", "ES256", "none"] {
+        assert_eq!(hook(alg).await.refusal(), (401, "bad_token"), "{alg}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_may_have_missed_a_new_key_takes_no_jwt_for_a_visitors() {
+    let ((mut cluster, _, _), new) = (production().await, Signer::new("new"));
+    let client = cluster.client(0);
+    let ann = bearing(&client, &new.sign("user", "ann", "default", 600));
+    assert_eq!(ann.send("POST", "/hook", "").await.json, Value::Null);
+    // As far as the node can tell, the others go on without it.
+    for node in 1..5 {
+        cluster.stop(node).await;
+    }
+    eventually("its lease of the ledger has lapsed", async || {
+        ann.send("POST", "/hook", "").await.status == 503
+    })
+    .await;
+    assert_eq!(ann.read("c@a/total").await.refusal(), (503, "unknown_key"));
+    assert_eq!(bearing(&client, "hook-secret").send("POST", "/hook", "").await.status, 200);
+}
+
+#[tokio::test]
+async fn public_routes_count_against_the_quota_of_the_tenants_visitors() {
+    let (mut plan, ours) = (Cluster::plan(Mode::Production, 0.0), Signer::new("ours"));
+    plan.config.token_keys = vec![ours.public_key(None)];
+    let quota = Quota { requests_per_second: Some(1), cpu_percent: None };
+    plan.config.tenants.insert("default".into(), quota);
+    let cluster = plan.launch().await;
+    let client = cluster.client(0);
+    for visitor in [client.clone(), bearing(&client, "hook-secret")] {
+        eventually("the quota is used up", async || {
+            visitor.send("POST", "/hook", "").await.json["code"] == "over_quota"
+        })
+        .await;
+    }
+    let ann = bearing(&client, &ours.sign("user", "ann", "default", 600));
+    assert_eq!(ann.send("POST", "/hook", "").await.status, 200);
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use roost_client::{Client, Protocol};
 use serde_json::{Value, json};
 
-use crate::deployment::{AppFolder, Cluster, outcome};
+use crate::deployment::{AppFolder, Cluster, outcome, until};
 use crate::tenants::{get, status};
 
 const APP: &str = r#"
@@ -76,4 +76,30 @@ async fn each_release_is_listed_with_who_deployed_it_and_when() {
     let at = SystemTime::UNIX_EPOCH + Duration::from_secs(at.as_second() as u64);
     let slack = Duration::from_secs(2);
     assert!((began - slack..SystemTime::now() + slack).contains(&at), "{listing}");
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_a_deploy_gets_no_answer_past_its_claims() {
+    let cluster = Cluster::start(&[]).await;
+    let for_all =
+        APP.replace(r#", claims: { roles: "gate" } }, () => "guests""#, r#" }, () => "none""#);
+    cluster.deploy(&for_all, &[]).await.unwrap();
+    // To read a pipe that nobody writes takes for ever, so the node loads no other release.
+    let (late, id) = (&cluster.nodes[4], format!("d@{}", cluster.nodes[0].site));
+    let files = std::fs::read_dir(cluster.path(&late.name).join("releases")).unwrap();
+    for file in Vec::from_iter(files.map(|it| it.unwrap().path())) {
+        std::fs::remove_file(&file).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(file).status().unwrap().success());
+    }
+    cluster.deploy(APP, &[]).await.unwrap();
+    let list = async |user: &[&str]| {
+        let client = cluster.target_of(user).await.client([&late.url]).without_retries();
+        let answer = client.build().unwrap().object("door", &id).read::<String>("list", &()).await;
+        answer.map(|it| it.result).ok()
+    };
+    until("the new release answers", async || list(&GATE).await.is_some_and(|it| it == "guests"))
+        .await;
+    assert_eq!(list(&["user", "bob"]).await, None);
+    cluster.kill(4);
+    cluster.stop().await;
 }

@@ -390,6 +390,15 @@ impl Classes for App {
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
         self.invoke_lacking(&self.no_gaps, invocation)
     }
+
+    fn admits(
+        &self,
+        (class, id): (&str, &str),
+        call: &runtime::Call,
+        asker: (&Caller, &Claims),
+    ) -> bool {
+        self.authorize(class, id, call, asker).is_ok()
+    }
 }
 
 #[cold]

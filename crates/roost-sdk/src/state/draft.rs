@@ -37,6 +37,7 @@ pub struct Draft {
     pub(crate) has_stored: Cell<bool>,
     pub(crate) is_postponed: Cell<bool>,
     pub(crate) is_transient: Cell<bool>,
+    pub(crate) has_read_claims: Cell<bool>,
     pub(crate) guard: Guard,
     /// Only while a migration runs.
     end_step: RefCell<Option<EndStep>>,
@@ -66,6 +67,7 @@ impl Draft {
             version: Cell::new(None),
             has_stored: Cell::new(false),
             is_transient: Cell::new(false),
+            has_read_claims: Cell::new(false),
             guard,
             end_step: RefCell::new(None),
             step_rows: Cell::new(None),
@@ -84,6 +86,23 @@ impl Draft {
         self.step_rows.set(Some((0, rows_per_step)));
         let ended = self.guard.migrate(migration);
         self.step_rows.set(None);
+        ended
+    }
+
+    /// Runs `work`, which must not unwind, and undoes all that it has done.
+    pub(crate) fn rehearse<T>(&self, work: impl FnOnce() -> T) -> T {
+        let mut kept = self.take_changes();
+        let counts = [&self.read_bytes, &self.written_bytes, &self.broadcast_bytes];
+        let marks = [&self.has_stored, &self.is_postponed];
+        let (counted, marked) = (counts.map(Cell::get), marks.map(Cell::get));
+        self.changes.borrow_mut().delete = kept.delete;
+        kept.rows.iter().for_each(|(key, row)| _ = self.changes.borrow_mut().rows.set(key, row));
+        let ended = work();
+        kept.reads_time |= self.take_changes().reads_time;
+        self.events.replace(Some(std::mem::take(&mut kept.events).into()));
+        self.changes.replace(kept);
+        counts.iter().zip(counted).for_each(|(count, before)| count.set(before));
+        marks.iter().zip(marked).for_each(|(mark, before)| mark.set(before));
         ended
     }
 

@@ -261,3 +261,59 @@ fn visitors_whose_arguments_differ_only_in_a_late_digit_are_two() {
     }
     assert_eq!(present_after(&world, Duration::ZERO), 2);
 }
+
+#[derive(State)]
+struct Club {
+    is_full: Cell<bool>,
+    is_taken: Cell<bool>,
+    joins: Cell<u32>,
+}
+
+#[class]
+impl Club {
+    #[roost(users, on_leave = left)]
+    pub fn join(&mut self, turn: &mut Turn<Self>) -> Result<(), No> {
+        if self.is_full.get() || self.is_taken.get() || turn.claims().get("banned").is_some() {
+            return Err(No::Locked);
+        }
+        self.is_taken.set(&true);
+        self.joins.update(|joins| *joins += 1);
+        turn.broadcast(Self::CALL.joined(), &());
+        Ok(())
+    }
+
+    #[roost(internal)]
+    fn left(&mut self) {
+        self.is_taken.set(&false);
+    }
+
+    pub fn fill(&mut self) {
+        self.is_full.set(&true);
+    }
+
+    pub fn joined(&self) -> Events<()> {
+        Events::default()
+    }
+
+    pub fn standing(&self) -> (bool, u32) {
+        (self.is_taken.get(), self.joins.get())
+    }
+}
+
+#[test]
+fn a_method_that_reads_claims_judges_each_token_of_an_attendee_and_counts_them_once() {
+    let world = World::new(App::new().with_class::<Club>());
+    let joined = world.listen("c", Club::CALL.joined()).unwrap();
+    let attend = |claims| world.user_with_claims("ann", claims).attend("c", Club::CALL.join());
+    let standing = || world.call("c", Club::CALL.standing()).unwrap();
+    let first = attend(serde_json::json!({"jti": 1})).unwrap();
+    let renewed = attend(serde_json::json!({"jti": 2})).unwrap();
+    let refusal = attend(serde_json::json!({"banned": true})).err().expect("she is banned");
+    assert_eq!(refusal.refusal(), Some("locked"));
+
+    world.call("c", Club::CALL.fill()).unwrap();
+    let though_full = attend(serde_json::json!({"jti": 3})).unwrap();
+    assert_eq!((standing(), joined.take().len()), ((true, 1), 1));
+    [first, renewed, though_full].into_iter().for_each(|it| it.leave());
+    assert_eq!(standing(), (false, 1));
+}

@@ -376,3 +376,38 @@ fn storm(seed: Seed) -> Tally {
 fn no_object_goes_back_while_deploys_moves_and_faults_go_on() {
     assert_eq!(run_seeds(0..24, 1, 1, storm).failures, []);
 }
+
+#[derive(State)]
+struct GuardedMeter {
+    count: Cell<u64>,
+}
+
+#[class(name = "meter", expire_after = secs(600))]
+impl GuardedMeter {
+    #[roost(users, claims = {"roles": "staff"})]
+    pub fn get(&self) -> u64 {
+        self.count.get()
+    }
+}
+
+/// Each gateway has admitted both users, by an earlier release.
+#[test]
+fn whichever_node_answers_a_read_checks_its_claims_by_the_code_that_answers() {
+    let (mut sim, meter, _) = cluster_with_meter();
+    let classes = Arc::new(App::new().with_class::<GuardedMeter>());
+    load_everywhere(&mut sim, &Release { deploy: DeployNumber(2), classes });
+    let snapshot = Operation::SnapshotRead { call: get(), min_version: Version(0) };
+    // Copies come after the first few rounds.
+    for operation in [Operation::Read(get())].into_iter().chain(vec![snapshot; 6]) {
+        for (role, expected) in [("staff", Some("1".into())), ("buyer", None)] {
+            let claims = json!({"roles": role}).as_object().cloned().map(Into::into);
+            let caller = roost_sdk::Caller::User("ann".into());
+            let read = Request { claims, ..Request::new(meter.clone(), operation.clone(), caller) };
+            let reads = Vec::from_iter(sim.nodes().map(|id| sim.begin_request(id, read.clone())));
+            for read in reads {
+                let answer = sim.wait_for(read).unwrap().answer.ok();
+                assert_eq!(answer.and_then(|it| it.result.ok()), expected, "{operation:?}");
+            }
+        }
+    }
+}

@@ -20,7 +20,8 @@ use parking_lot::Mutex;
 use roost_config::{ClusterConfig, NodeFolder};
 use roost_sdk::App;
 use roost_sdk::runtime::{
-    ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation, Release,
+    Call, Caller, Claims, ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation,
+    Release,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -213,6 +214,10 @@ impl Classes for Releases {
 
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.compiled.class(name)
+    }
+
+    fn admits(&self, object: (&str, &str), call: &Call, asker: (&Caller, &Claims)) -> bool {
+        self.compiled.admits(object, call, asker)
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use roost_config::{PastSpans, TenantApp};
-use roost_sdk::runtime::{ClassInfo, Classes, Completion, EffectLimits, Failure, Invocation};
+use roost_sdk::runtime::{
+    Call, Caller, Claims, ClassInfo, Classes, Completion, EffectLimits, Failure, Invocation,
+};
 use roost_sdk::shape::Gaps;
 use roost_sdk::{App, Timestamp, console};
 use rustix::time::{ClockId, clock_gettime};
@@ -132,6 +134,10 @@ impl Classes for Running {
 
     fn longest_span_since(&self, class: &str, id: &str, written: Timestamp) -> Duration {
         self.past_spans.longest_since(class, id, written)
+    }
+
+    fn admits(&self, object: (&str, &str), call: &Call, asker: (&Caller, &Claims)) -> bool {
+        self.app.admits(object, call, asker)
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {

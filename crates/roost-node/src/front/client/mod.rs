@@ -11,7 +11,7 @@ mod in_flight;
 pub mod label;
 mod memory;
 mod pace;
-mod rate;
+pub mod rate;
 mod signatures;
 mod time;
 pub mod token;

@@ -5,17 +5,17 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, Validation};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
-use roost_config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, KeySet, TokenKey, public_key};
+use roost_config::{
+    ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, TokenKey, names_of, public_key,
+};
 use roost_core::time::Timestamp;
 use roost_sdk::runtime::{Caller, Claims};
 use serde::Deserialize;
 
 use super::admission::Who;
-use super::label::Label;
+use super::label::{self, Label, Signers};
 use super::signatures;
 use crate::control::key_sets::{KeySets, PublishedKey};
 use crate::exec::blocks::{digest_of_caller, digest_of_visitor};
@@ -23,11 +23,9 @@ use crate::reply::Problem;
 
 /// A token is good this long before its `nbf`, since its issuer's clock may be ahead.
 const EARLY_BY: Duration = Duration::from_secs(60);
-/// A set that is fetched this long after a token's `iat` has its key, or never will. Issuers round that
-/// time down, and their clocks may be behind.
-const PUBLISHED_WITHIN: Duration = Duration::from_secs(2);
 /// The code of a refusal that a fresh look at a key set may overturn.
 pub const UNKNOWN_KEY: &str = "unknown_key";
+pub const BAD_TOKEN: &str = "bad_token";
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
 /// A signature costs more than the rest of a request, so each thread remembers this many bytes of tokens.
@@ -160,7 +158,7 @@ impl Grant {
         (&self.identity.caller, &self.claims)
     }
 
-    /// For a request that may write.
+    /// They go with each request of a user, since the code that answers it must admit it.
     pub fn users_claims(&self) -> Option<Claims> {
         matches!(self.identity.caller, Caller::User(_)).then(|| self.claims.clone())
     }
@@ -186,6 +184,9 @@ impl Grant {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
         } else if signed_by.signed_before_return_of(&self.identity.tenant, config) {
             Err(bad_token("it is from before its tenant was added again"))
+        } else if signed_by.published.as_ref().is_some_and(|it| it.is_in_doubt()) {
+            let detail = "this node is cut off from the sign-in service's keys";
+            Err(Problem::new(503, "unavailable", detail))
         } else {
             Ok(())
         }
@@ -239,7 +240,8 @@ impl Tokens {
     }
 }
 
-/// Several services may have a key of one id, so the signature and the audience decide.
+/// The label decides the tenant. Only then do signatures count, so nothing that another tenant's service
+/// publishes changes the verdict.
 fn verify(
     config: &ClusterConfig,
     key_sets: &KeySets,
@@ -249,64 +251,78 @@ fn verify(
     if token.len() > MAX_TOKEN_BYTES {
         return Err(bad_token("it is too long"));
     }
-    let header = jsonwebtoken::decode_header(token).map_err(|_| bad_token("it is not a JWT"))?;
-    let registered = config.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
-    let mut refusal = match registered.map(|key| verify_by(config, key, None, token, now)) {
-        Some(Ok(grant)) => return Ok(grant),
-        verdict => verdict.and_then(Result::err),
-    };
-    let published = key_sets.keys_named(config, header.kid.as_deref().unwrap_or_default());
-    let mut granted: Option<Grant> = None;
-    for key in &published {
-        match (verify_by(config, &key.key, Some(key), token, now), &granted) {
-            // A service could publish another's key, to draw that one's users into its own tenant.
-            (Ok(grant), Some(other)) if grant.identity != other.identity => {
-                return Err(bad_token("the key sets of two tenants both take it"));
-            }
-            (Ok(grant), _) => granted = Some(grant),
-            (Err(problem), _) => refusal = Some(problem),
-        }
+    let label = Label::of(token).ok_or_else(|| bad_token("it is not a JWT"))?;
+    if label.header.crit.is_some() {
+        return Err(bad_token("its header asks for an extension of JWS"));
     }
-    granted.ok_or_else(|| {
-        let lacks_its_key = |set: &&KeySet| published.iter().all(|key| key.set != **set);
-        let label = Label::of(token).unwrap_or_default();
-        let fetched = label.sets_in(config).filter(lacks_its_key).map(|it| key_sets.fetched(it));
-        match fetched.min() {
-            Some(fetched) => unknown_key(fetched, label.issued()),
-            None => refusal.unwrap_or_else(|| bad_token("its `kid` names no key of this cluster")),
+    let Signers { key, sets } = label
+        .signers(config)
+        .ok_or_else(|| bad_token("its `aud` and `iss` fit the keys of two tenants"))?;
+    let refusal = match key.map(|key| (key, check_by(config, key, &label, token))) {
+        Some((key, Ok(()))) => return grant_by(config, key, None, token, now),
+        Some((_, Err(refusal))) => refusal,
+        None => bad_token("its `kid` names no key of this cluster"),
+    };
+    let id = label.kid().unwrap_or_default();
+    let known = Vec::from_iter(sets.iter().map(|set| key_sets.keys_named(set, id)));
+    let mut published = known.iter().flatten().flat_map(|(keys, _)| keys);
+    if let Some(found) = published.find(|it| check_by(config, &it.key, &label, token).is_ok()) {
+        return grant_by(config, &found.key, Some(found), token, now);
+    }
+    // A service may give a new key an old one's id, so a bad signature says no more than an unknown id.
+    Err(match known.iter().map(|it| it.as_ref().map(|&(_, fetched)| fetched)).min() {
+        None => refusal,
+        Some(None) => {
+            Problem::new(503, UNKNOWN_KEY, "this node has yet to get the sign-in service's keys")
+        }
+        Some(Some(fetched)) => {
+            let detail = "the token is refused: its sign-in service has published no key for EdDSA, \
+                          ES256 or RS256 that has signed it";
+            let mut problem = Problem::new(401, UNKNOWN_KEY, detail);
+            problem.retryable = key_sets.may_yet_show_key_of(token, fetched);
+            problem
         }
     })
 }
 
-/// For a token that is meant for a key set which lacked its key when it was `fetched`.
-fn unknown_key(fetched: Option<Timestamp>, issued: Option<Timestamp>) -> Problem {
-    let Some(fetched) = fetched else {
-        return Problem::new(
-            503,
-            UNKNOWN_KEY,
-            "this node has yet to get the sign-in service's keys",
-        );
-    };
-    let detail =
-        "the token is refused: its `kid` names no key that its sign-in service has published";
-    let mut problem = Problem::new(401, UNKNOWN_KEY, detail);
-    problem.retryable = issued.is_some_and(|issued| issued + PUBLISHED_WITHIN > fetched);
-    problem
+/// Whether the token is addressed as the key requires, and is signed by it. One that names an audience
+/// must name ours, even if its key requires none.
+fn check_by(
+    config: &ClusterConfig,
+    key: &TokenKey,
+    Label { header, address }: &Label,
+    token: &str,
+) -> Result<(), Problem> {
+    let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
+    let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
+    let needs_audience = config.required_audience(key).is_some() || !address.aud.is_null();
+    if needs_audience && !label::has(&address.aud, audience) {
+        return Err(bad_token(format!("it needs an `aud` with {audience:?}")));
+    }
+    if key.issuer.as_ref().is_some_and(|it| !label::has(&address.iss, it)) {
+        return Err(bad_token("its `iss` is not its key's issuer"));
+    }
+    if !names_of(algorithm).contains(&&*header.alg) {
+        return Err(bad_token(format!("its `alg` is not its key's, {algorithm:?}")));
+    }
+    signatures::install_provider();
+    let (signed, signature) = token.rsplit_once('.').expect("it has a label");
+    match jsonwebtoken::crypto::verify(signature, signed.as_bytes(), &public_key, algorithm) {
+        Ok(true) => Ok(()),
+        _ => Err(bad_token("its signature is not its key's")),
+    }
 }
 
-fn verify_by(
+/// For a token that has passed [`check_by`] with this key.
+fn grant_by(
     config: &ClusterConfig,
     key: &TokenKey,
     published: Option<&Arc<PublishedKey>>,
     token: &str,
     now: Timestamp,
 ) -> Result<Grant, Problem> {
-    let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
-    signatures::install_provider();
-    let validation = validation(config, key, algorithm);
-    let payload = jsonwebtoken::decode::<Payload>(token, &public_key, &validation);
-    let Payload { sub, exp, nbf, iat, mut others } =
-        payload.map_err(|why| explain(key, &why))?.claims;
+    let payload = token.split('.').nth(1).expect("it has a label");
+    let Payload { sub, exp, nbf, iat, mut others } = label::decode(payload).map_err(bad_token)?;
     if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
         return Err(bad_token("its `nbf` has not come"));
     }
@@ -344,41 +360,11 @@ fn verify_by(
     })
 }
 
-/// A token that names an audience must name ours, even if its key requires none.
-fn validation(config: &ClusterConfig, key: &TokenKey, algorithm: Algorithm) -> Validation {
-    let mut validation = Validation::new(algorithm);
-    // Times are judged by the node's own clock, and expiry on every use.
-    validation.validate_exp = false;
-    validation.set_audience(&[audience(key)]);
-    validation.iss = key.issuer.clone().map(|issuer| [issuer].into());
-    let needs_audience = config.required_audience(key).is_some();
-    let claims = [("aud", needs_audience), ("iss", key.issuer.is_some())].into_iter();
-    validation.required_spec_claims =
-        claims.filter(|&(_, is_needed)| is_needed).map(|(claim, _)| claim.into()).collect();
-    validation
-}
-
-fn audience(key: &TokenKey) -> &str {
-    key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE)
-}
-
-fn explain(key: &TokenKey, error: &jsonwebtoken::errors::Error) -> Problem {
-    match error.kind() {
-        ErrorKind::InvalidAudience => bad_token(format!("its `aud` lacks {:?}", audience(key))),
-        ErrorKind::MissingRequiredClaim(claim) if claim == "aud" => {
-            bad_token(format!("it needs an `aud` with {:?}", audience(key)))
-        }
-        ErrorKind::InvalidIssuer => bad_token("its `iss` is not its key's issuer"),
-        ErrorKind::InvalidToken => bad_token("its header asks for an extension of JWS"),
-        _ => bad_token(error),
-    }
-}
-
 /// Saturates at both ends.
-pub(super) fn timestamp(seconds: f64) -> Timestamp {
+fn timestamp(seconds: f64) -> Timestamp {
     Timestamp((seconds * 1000.0) as u64)
 }
 
 fn bad_token(why: impl std::fmt::Display) -> Problem {
-    Problem::new(401, "bad_token", format!("the token is refused: {why}"))
+    Problem::new(401, BAD_TOKEN, format!("the token is refused: {why}"))
 }

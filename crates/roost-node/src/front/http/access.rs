@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::Method;
+use parking_lot::Mutex;
 use roost_config::{DEFAULT_TENANT, Mode};
+use roost_core::time::Instant;
 use roost_sdk::runtime::Caller;
 
 use super::head::Head;
 use super::{health, objects, visitors};
 use crate::clock;
+use crate::control::catch_up::catch_up;
 use crate::front::Front;
 use crate::front::client::label::Label;
-use crate::front::client::token::{Grant, Identity};
+use crate::front::client::rate::Rates;
+use crate::front::client::token::{BAD_TOKEN, Grant, Identity, UNKNOWN_KEY};
 use crate::reply::{Name, Problem};
 
 /// A node that starts meets its peers within some milliseconds, if they are up.
@@ -63,16 +67,33 @@ pub fn identify(node: &Front, request: &Head) -> Result<Option<Grant>, Problem> 
 }
 
 /// Whether a token that was refused was never meant for this cluster, as a webhook's own secret is not.
-pub fn has_foreign_token(node: &Front, request: &Head) -> bool {
-    !token_in(request).and_then(Label::of).is_some_and(|it| it.is_for(&node.folder().glance()))
+/// Of a JWT, a node can say so only once it [has looked](look_for_key): a key may just have been added.
+pub fn has_foreign_token(node: &Front, request: &Head, has_looked: bool) -> bool {
+    let label = token_in(request).and_then(Label::of);
+    label.is_none_or(|it| has_looked && !it.is_for(&node.folder().glance()))
 }
 
-/// Waits for a fresh look at the key sets that the request's token is meant for.
-pub async fn look_for_key(node: &Front, request: &Head) {
-    let (config, label) = (node.folder().config(), token_in(request).and_then(Label::of));
-    let sets = label.iter().flat_map(|it| it.sets_in(&config));
-    join_all(Vec::from_iter(sets).into_iter().map(|set| node.control.key_sets.look_again(set)))
-        .await;
+/// Whether news of keys could overturn the refusal of a request's token.
+pub fn may_lack_key(request: &Head, refusal: &Problem) -> bool {
+    [UNKNOWN_KEY, BAD_TOKEN].contains(&&*refusal.code)
+        && token_in(request).and_then(Label::of).is_some()
+}
+
+/// Waits for that news: of the configuration, if that has no place for the token, and of its key sets.
+pub async fn look_for_key(node: &Front, request: &Head, refusal: &Problem) -> Result<(), Problem> {
+    let Some(label) = token_in(request).and_then(Label::of) else { return Ok(()) };
+    let has_place = label.is_for(&node.folder().glance());
+    if !has_place && !catch_up(&node.control).await {
+        let detail =
+            "this node knows no key for the token, and cannot tell whether one has been added";
+        return Err(Problem::new(503, UNKNOWN_KEY, detail));
+    }
+    if !has_place || refusal.code == UNKNOWN_KEY {
+        let config = node.folder().config();
+        let sets = label.signers(&config).unwrap_or_default().sets;
+        join_all(sets.into_iter().map(|set| node.control.key_sets.look_again(set))).await;
+    }
+    Ok(())
 }
 
 pub fn token_in(request: &Head) -> Option<&str> {
@@ -123,8 +144,25 @@ pub fn charge(node: &Front, identity: &Arc<Identity>) -> Result<(), Problem> {
         return Err(Problem::new(429, "rate_limited", detail));
     }
     let quotas = if identity.address.is_some() { &gate.tenants_visitors } else { &gate.tenants };
-    match quota_of(node, identity) {
-        Some(quota) if !quotas.lock().admit(&identity.tenant, quota, now) => {
+    charge_quota(node, quotas, &identity.tenant, now)
+}
+
+/// Counts a request with no token to one of the tenant's routes. Its address has no limit of its own,
+/// since webhooks come from a few, at any rate.
+pub fn charge_routes_visitor(node: &Front, tenant: &str) -> Result<(), Problem> {
+    charge_quota(node, &node.clients.gate.tenants_visitors, tenant, clock::instant())
+}
+
+fn charge_quota(
+    node: &Front,
+    quotas: &Mutex<Rates<String>>,
+    tenant: &str,
+    now: Instant,
+) -> Result<(), Problem> {
+    let config = node.folder().glance();
+    let Some((tenant, quota)) = config.tenants.get_key_value(tenant) else { return Ok(()) };
+    match quota.requests_per_second {
+        Some(quota) if !quotas.lock().admit(tenant, quota, now) => {
             let detail = format!("the tenant may make {quota} requests a second at each node");
             Err(Problem::new(429, "over_quota", detail))
         }

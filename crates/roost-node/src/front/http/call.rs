@@ -264,9 +264,8 @@ pub fn send(
 pub(super) fn send_as_it_is(
     node: &Front,
     from: Option<&Place>,
-    mut request: Request,
+    request: Request,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
-    request.claims.take_if(|_| !request.operation.writes());
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),

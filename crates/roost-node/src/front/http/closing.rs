@@ -38,10 +38,11 @@ impl Ending {
     }
 }
 
-/// The token is no longer good.
+/// The token is no longer good, or this node cannot tell.
 impl From<Problem> for Ending {
     fn from(problem: Problem) -> Self {
-        Self::ByNode(CloseCode::Policy, problem.code.into())
+        let code = if problem.retryable { CloseCode::Again } else { CloseCode::Policy };
+        Self::ByNode(code, problem.code.into())
     }
 }
 

@@ -44,7 +44,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
     // A webhook may bring a secret of its own, so a route that admits visitors takes it for one.
     let (grant, foreign_token) = match exchange.identify() {
-        Err(refusal) if access::has_foreign_token(&node, &exchange.head) => (None, Some(refusal)),
+        Err(refusal) if exchange.has_foreign_token() => (None, Some(refusal)),
         identified => (identified?, None),
     };
     let claims = grant.as_ref().map(|it| it.claims.clone()).unwrap_or_default();
@@ -55,6 +55,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let (method, path) = (&exchange.head.method, exchange.head.path());
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
+    if identity.is_none() && !health::is_probe(path) {
+        access::charge_routes_visitor(&node, tenant)?;
+    }
     access::require_open(&node, tenant)?;
     let app = node.exec.app_of_route(tenant, method, path);
     let is_another_builds = match app.has_route(method, path) {

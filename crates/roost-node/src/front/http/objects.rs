@@ -249,7 +249,7 @@ fn request_of(
         true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
         false => stamps::of_read(stamp.unwrap_or_default(), key.is_some()),
     };
-    let claims = (wrote || key.is_some()).then(|| grant.users_claims()).flatten();
+    let claims = grant.users_claims();
     let plain = Request::new(object, operation, caller);
     Ok(Request { claims, key, birth_site, trace, sent, client_stamp, ..plain })
 }

@@ -18,7 +18,7 @@ use super::{
     stamps, visitors,
 };
 use crate::control::bookmarks;
-use crate::front::client::token::{Grant, Identity, UNKNOWN_KEY};
+use crate::front::client::token::{Grant, Identity};
 use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
 use crate::front::{Front, metrics};
 use crate::hub::budget::attach;
@@ -38,6 +38,7 @@ pub struct Exchange {
     upload: Upload,
     /// Once its token has been checked.
     grant: Option<Grant>,
+    has_looked_for_key: bool,
     /// For an answer that cannot be refused, since the request may have changed something.
     pub may_overdraw: bool,
     /// Apart from `head`, which a handler may take.
@@ -123,6 +124,11 @@ impl Exchange {
         Ok(self.grant.clone())
     }
 
+    /// For a request whose token was refused.
+    pub fn has_foreign_token(&self) -> bool {
+        access::has_foreign_token(&self.node, &self.head, self.has_looked_for_key)
+    }
+
     fn require_token(&mut self) -> Result<Grant, Problem> {
         self.identify()?.ok_or_else(Problem::no_token)
     }
@@ -176,6 +182,7 @@ pub fn respond(
         head,
         upload,
         grant: None,
+        has_looked_for_key: false,
         may_overdraw,
         earlier_sends,
         visitor: None,
@@ -194,8 +201,11 @@ pub fn respond(
         let routed = match obstacle {
             Some(problem) => Err(*problem),
             None => match route(&mut exchange).await {
-                Err(problem) if problem.code == UNKNOWN_KEY && exchange.grant.is_none() => {
-                    Box::pin(route_with_fresh_keys(&mut exchange)).await
+                Err(problem)
+                    if exchange.grant.is_none()
+                        && access::may_lack_key(&exchange.head, &problem) =>
+                {
+                    Box::pin(route_with_fresh_keys(&mut exchange, problem)).await
                 }
                 routed => routed,
             },
@@ -244,10 +254,14 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
 }
 
 /// A token is checked first, so the request is as it came.
-async fn route_with_fresh_keys(exchange: &mut Exchange) -> Result<Response, Problem> {
+async fn route_with_fresh_keys(
+    exchange: &mut Exchange,
+    refusal: Problem,
+) -> Result<Response, Problem> {
     let busy = exchange.place.busy();
-    access::look_for_key(&exchange.node, &exchange.head).await;
+    access::look_for_key(&exchange.node, &exchange.head, &refusal).await?;
     drop(busy);
+    exchange.has_looked_for_key = true;
     route(exchange).await
 }
 

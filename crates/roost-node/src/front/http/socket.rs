@@ -384,7 +384,7 @@ impl Session {
             object,
             operation: call::operation(call, read_only, snapshot),
             caller: self.grant.identity.caller.clone(),
-            claims: (!read_only || is_keyed).then(|| self.grant.users_claims()).flatten(),
+            claims: self.grant.users_claims(),
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
             trace: command.trace,

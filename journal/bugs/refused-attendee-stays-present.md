@@ -1,0 +1,15 @@
+# An attendee stayed present on tokens that the method refused
+
+Found by a model tester, on real processes.
+
+**How it showed.** `join` refused a token that said `banned`. Ann's socket ended with each short token, and she came back with a banned one within the second before `on_leave`. She stayed for good.
+
+**Cause.** The method ran only for an attendee's first connection.
+
+**Fix.** For a user's further connection, `on_leave` and the method are rehearsed on a draft that is thrown away. A refusal counts if the method has read the claims.
+
+**Rejected.** A real leave and join for each new token would show a false leave at every renewal, since most tokens have an id of their own. Rehearsing the method alone fails one that refuses those who are already in. Heeding every refusal would put those inside a full room out at a failover.
+
+**Cost.** Two runs of handlers for each further connection of a user, whose log lines show. A method that reads the claims and then refuses for another reason refuses the connection too.
+
+**Test.** `a_method_that_reads_claims_judges_each_token_of_an_attendee_and_counts_them_once`.
