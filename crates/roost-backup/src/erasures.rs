@@ -9,7 +9,6 @@ use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::backup::{ObjectPage, is_left_from};
 
 use crate::archive::Archive;
-use crate::moment::Moment;
 use crate::names::{ERASED, ERASURES, numbers};
 use crate::reader::Reader;
 use crate::{REQUESTS_AT_ONCE, Stamp};
@@ -17,7 +16,8 @@ use crate::{REQUESTS_AT_ONCE, Stamp};
 /// By then the id had neither data nor work.
 #[derive(Clone, Copy, Default)]
 pub struct Erasure {
-    /// Up to this stamp the id is hidden altogether.
+    /// Up to this stamp the id is hidden altogether. It is one at which the id was seen to be empty, and
+    /// never a time, so every later write has a higher one.
     pub through: Stamp,
     /// After that it still has idempotency records. Those up to this version are hidden.
     pub version: Version,
@@ -96,11 +96,9 @@ impl Archive {
 }
 
 impl Reader {
-    /// Hides all that the id has had from every later reader. The erasure is in the cluster's terms. `now`
-    /// is for the store of an earlier cluster, whose runs have other numbers. Returns its file.
-    pub async fn erase(&self, object: &ObjectKey, erasure: Erasure, now: Moment) -> Result<String> {
-        let last_run = self.runs().await?.pop().unwrap_or_default();
-        let Stamp { run, micros } = erasure.through.max(Stamp { micros: now.0, ..last_run });
+    /// Hides the id's past from every later reader. Returns the erasure's file.
+    pub async fn erase(&self, object: &ObjectKey, erasure: Erasure) -> Result<String> {
+        let Stamp { run, micros } = erasure.through;
         let (id, version) = (self.archive.pseudonym(object), erasure.version.0);
         let file = format!("{ERASED}/{id}-{run}-{micros}-{version}");
         self.archive.add_erasures(ErasureFiles(vec![file.clone()])).await?;

@@ -97,6 +97,10 @@ impl Feed {
         self.cursor.time()
     }
 
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     /// It describes the data of every change so far.
     pub fn charter(&self) -> &Charter {
         &self.charter

@@ -222,9 +222,10 @@ impl Reader {
         Ok(all)
     }
 
-    /// Zero if the store has no base.
+    /// The last that any base or erasure is of, or zero. A new run must come after it, or be hidden.
     pub async fn last_run(&self) -> Result<u32> {
-        Ok(self.runs().await?.last().map_or(0, |start| start.run))
+        let erased = self.erased.values().map(|it| it.through);
+        Ok(self.runs().await?.into_iter().chain(erased).max().unwrap_or_default().run)
     }
 
     /// Each run and when its first base was taken. Any shard may have been stopped throughout one.

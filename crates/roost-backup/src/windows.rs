@@ -62,6 +62,14 @@ impl Reader {
         Ok(Coverage { windows, newest: newest.unwrap_or_default() })
     }
 
+    /// The stamp of the last entry that the store has of any shard.
+    pub async fn end(&self) -> Result<Stamp> {
+        let run = self.runs().await?.pop().unwrap_or_default();
+        let Coverage { newest, .. } =
+            self.coverage(Window { from: Moment::END, to: Moment::END }).await?;
+        Ok(Stamp { micros: newest.0, ..run })
+    }
+
     /// What [`Self::coverage`] leaves out because a later run has taken its times. Oldest run first.
     pub async fn repeated(&self, within: Window) -> Result<Vec<Repeated>> {
         let (runs, mut repeated) = (self.runs().await?, Vec::new());

@@ -7,6 +7,7 @@ use roost_client::{Method, Target};
 use roost_node::exec::blocks::Scope;
 use roost_sdk::limits::{InvalidId, is_valid_id};
 
+use crate::doubts::Doubts;
 use crate::objects::failed;
 use crate::output::{self, printable};
 use crate::remote::{KnownBlocks, Remote};
@@ -49,7 +50,7 @@ impl Only {
     }
 }
 
-pub async fn block(BlockArgs { target, handler, only }: BlockArgs) -> Result<()> {
+pub async fn block(BlockArgs { target, handler, only }: BlockArgs, doubts: &Doubts) -> Result<()> {
     let (remote, scope) = (Remote::connect(target).await?, only.scope_of(&handler));
     ensure!(scope.id.as_deref().is_none_or(is_valid_id), InvalidId);
     scope.tenant.iter().try_for_each(|tenant| remote.config.require_tenant_ever(tenant))?;
@@ -62,12 +63,15 @@ pub async fn block(BlockArgs { target, handler, only }: BlockArgs) -> Result<()>
          'GET /route'"
     );
     known.list.order(scope.clone())?;
-    known.tell(&remote).await?;
+    known.tell(&remote, doubts).await?;
     let scope = printable(&scope.to_string());
     output::print(&format_args!("Blocked {scope}. Calls are refused, and other work is kept.\n"))
 }
 
-pub async fn unblock(UnblockArgs { target, handler, only }: UnblockArgs) -> Result<()> {
+pub async fn unblock(
+    UnblockArgs { target, handler, only }: UnblockArgs,
+    doubts: &Doubts,
+) -> Result<()> {
     let (mut remote, scope) =
         (Remote::connect(target).await?, handler.map(|it| only.scope_of(&it)));
     let mut known = KnownBlocks::ask(&remote).await?;
@@ -81,7 +85,7 @@ pub async fn unblock(UnblockArgs { target, handler, only }: UnblockArgs) -> Resu
         ensure!(!lifted.is_empty(), "that is not blocked; `roost status` lists what is");
     }
     known.list.lift(is_chosen);
-    known.tell(&remote).await?;
+    known.tell(&remote, doubts).await?;
     if lifted.is_empty() {
         return output::print(&"Nothing is blocked.\n");
     }

@@ -9,6 +9,8 @@ use std::fmt::{self, Display};
 
 use anyhow::{Result, bail};
 use clap::ValueEnum;
+use roost_core::cluster::MEMBERS;
+use roost_core::ids::NodeId;
 
 use crate::output::printable;
 
@@ -21,10 +23,14 @@ pub enum Doubt {
     LaterRelease,
     /// A partial export would leave out a shard because files of the backup are missing
     MissingFiles,
+    /// The backup's store may lack writes that were acknowledged
+    MissingWrites,
     /// Files outside a confinement may keep what the object had before it
     OldBytes,
     /// Two sign-in services of a tenant may give two people one name
     SharedNames,
+    /// Some nodes have not answered, so they may not have tried a store or heard of an order
+    SilentNodes,
     /// The objects are not all of one moment
     TornCut,
     /// Imported objects may expire earlier than they would have
@@ -58,6 +64,16 @@ impl Doubts {
     /// The reason says what may be wrong with the result, and why, with no full stop.
     pub fn raise(&self, doubt: Doubt, reason: impl Display) {
         self.unsettled.borrow_mut().insert((doubt, printable(&reason.to_string())));
+    }
+
+    /// For an order that is in force only at the nodes which have heard it. Less than a quorum can serve
+    /// nothing until they meet a node that has, and that one tells them.
+    pub fn raise_if_a_quorum(&self, unaware: &[NodeId], reason: impl Display) {
+        match unaware.len() {
+            0 => {}
+            count if count <= MEMBERS / 2 => eprintln!("Note: {reason}."),
+            _ => self.raise(Doubt::SilentNodes, reason),
+        }
     }
 
     /// Fails unless every doubt so far has been accepted.

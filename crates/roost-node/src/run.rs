@@ -98,7 +98,7 @@ fn start(
     if folder.config().mode == roost_config::Mode::Dev {
         core.trust_own_clock();
     }
-    clock::follow(core.context().clock.latest());
+    clock::follow(core.context().clock.now(), core.context().clock.latest());
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let config = folder.config();
     let listen = |address, known_as| match config.mode.is_open() {

@@ -1,6 +1,7 @@
 //! Where a store is, and the keys that reach it.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,12 +37,40 @@ impl FromStr for Address {
         const EXPECTED: &str = "a store is s3://BUCKET/PREFIX or a folder";
         let Some(rest) = text.strip_prefix(S3) else {
             ensure!(!text.is_empty() && !text.contains(":/"), EXPECTED);
-            return Ok(Self::Folder(std::path::absolute(text)?));
+            return Ok(Self::Folder(without_detours(&std::path::absolute(text)?)));
         };
         let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
         ensure!(!name.is_empty() && name.bytes().all(is_plain), EXPECTED);
         Ok(Self::Bucket { name: name.into(), prefix: Path::parse(prefix)?.to_string() })
+    }
+}
+
+/// With a `..`, each node would need the folder that the command was run in. Other links stay, since
+/// each machine may have its own.
+fn without_detours(path: &std::path::Path) -> PathBuf {
+    let mut direct = PathBuf::new();
+    for part in path.components() {
+        if part == Component::ParentDir {
+            if direct.is_symlink() {
+                direct = direct.canonicalize().unwrap_or(direct);
+            }
+            direct.pop();
+        } else {
+            direct.push(part);
+        }
+    }
+    direct
+}
+
+impl Address {
+    /// Also if they are two paths to one folder of this machine.
+    pub fn is_same_place(&self, other: &Self) -> bool {
+        let identity = |address: &Self| match address {
+            Self::Folder(path) => path.metadata().ok().map(|it| (it.dev(), it.ino())),
+            Self::Bucket { .. } => None,
+        };
+        self == other || identity(self).is_some_and(|it| Some(it) == identity(other))
     }
 }
 

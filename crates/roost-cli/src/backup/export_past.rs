@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use roost_backup::{Address, Cut, Moment, Reader, Unrestorable};
 use roost_config::{Bundle, ClusterConfig};
-use roost_core::cluster::ClusterMap;
+use roost_core::cluster::{ClusterMap, MEMBERS};
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Epoch, Filter};
 use roost_node::admin::backup::Record;
@@ -58,21 +58,23 @@ impl Extent {
         Ok(Self { at, missing, ends, lacks_writes_until: None, lost_stores })
     }
 
-    /// The missing shards that hold objects, each with one of its site that went on without it. A site's
-    /// shards have the same sites for members, so they stop together, and a loss of files is likelier.
-    fn outlasted(&self, config: &ClusterConfig) -> Vec<(ShardId, ShardId)> {
-        let mut shards = config.shards_in_use();
-        shards.retain(|&it| !config.map.is_wide(it));
-        let outlasts = |other: ShardId, shard: ShardId| {
+    /// The missing shards that hold objects, and that should have gone on. A site's shards have the same
+    /// sites for members, and so stop together. And a shard outlasts its site, while most of those go on.
+    fn outlasted(&self, config: &ClusterConfig) -> Vec<ShardId> {
+        let (mut shards, map) = (config.shards_in_use(), &config.map);
+        shards.retain(|&it| !map.is_wide(it));
+        let should_have_gone_on = |&shard: &ShardId| {
             let is_later = |&end: &Moment| {
                 self.ends.get(&shard).is_none_or(|&earlier| end.since(earlier) > USUAL_SPREAD)
             };
-            config.map.shard_site(other) == config.map.shard_site(shard)
-                && !self.missing.contains(&other)
-                && self.ends.get(&other).is_none_or(is_later)
+            let later = shards.difference(&self.missing);
+            let later = later.filter(|other| self.ends.get(other).is_none_or(is_later));
+            let sites = BTreeSet::from_iter(later.map(|&other| map.shard_site(other)));
+            let members = map.usual_members(shard).into_iter();
+            sites.contains(&map.shard_site(shard))
+                || members.filter(|&it| sites.contains(&map.node(it).site)).count() > MEMBERS / 2
         };
-        let with_other = |&shard| Some((shard, *shards.iter().find(|&&it| outlasts(it, shard))?));
-        shards.iter().filter(|it| self.missing.contains(it)).filter_map(with_other).collect()
+        shards.intersection(&self.missing).copied().filter(should_have_gone_on).collect()
     }
 }
 
@@ -143,10 +145,9 @@ async fn doubt_missing_files(
     let newest = config_of(&reader.newest_charter().await?)?;
     let least_keep = newest.plans_from_last().map(|it| it.keep).fold(plan.keep, Ord::min);
     let mut lacks = BTreeMap::from_iter(reader.unexplained_losses(least_keep).await?);
-    for (shard, other) in extent.outlasted(config) {
-        let lack =
-            format!("its files do not reach that time, but those of shard {other} in its site do");
-        lacks.entry(shard).or_insert(lack);
+    for shard in extent.outlasted(config) {
+        let lack = "its files do not reach that time, but those of its neighbours do";
+        lacks.entry(shard).or_insert(lack.into());
     }
     for (shard, lack) in lacks {
         let site = config.map.has_shard(shard).then(|| config.map.shard_site(shard));

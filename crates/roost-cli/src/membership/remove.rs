@@ -7,12 +7,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
 use roost_config::{ClusterConfig, ConfigChange};
-use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
+use roost_core::cluster::{MapChange, MembershipError};
 use roost_core::ids::{NodeId, ShardId};
 
 use super::fence::{Caution, Refusal, fence};
 use super::revocation::{Revoked, revoke_silent};
 use super::stall::Stall;
+use crate::doubts::Doubts;
 use crate::remote::Remote;
 use crate::status::{FenceCheck, Survey, confinements_in_the_way, has_five_sites_without};
 
@@ -50,7 +51,7 @@ pub struct DeclareLostArgs {
 }
 
 /// Can be interrupted and run again: the shards do the work, and this only watches.
-pub async fn remove(args: RemoveArgs) -> Result<()> {
+pub async fn remove(args: RemoveArgs, doubts: &Doubts) -> Result<()> {
     let (remote, nodes) =
         replace_and_fence(args).await.map_err(|why| match why.is::<Revoked>() {
             true => why,
@@ -59,10 +60,8 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
             ),
         })?;
     super::update_listing(&remote).await?;
-    // Less than a quorum can serve nothing until they meet a node that has heard, and that one tells them.
-    let unaware = remote.spread_news().await?;
-    ensure!(unaware.len() <= MEMBERS / 2, "{}", exposure(&remote, &nodes, &unaware));
-    remark_on_exposure(&remote, &nodes, &unaware);
+    doubt_exposure(&remote, &nodes, doubts).await?;
+    doubts.settle()?;
     println!(
         "Removed {}. They hold nothing now, and their folders can be deleted.",
         remote.names(&nodes)
@@ -100,19 +99,16 @@ async fn replace_and_fence(args: RemoveArgs) -> Result<(Remote, Vec<NodeId>)> {
     Ok((remote, nodes))
 }
 
-fn exposure(remote: &Remote, fenced: &[NodeId], unaware: &[NodeId]) -> String {
-    format!(
+async fn doubt_exposure(remote: &Remote, fenced: &[NodeId], doubts: &Doubts) -> Result<()> {
+    let unaware = remote.spread_news().await?;
+    let reason = format!(
         "the fence of {} is recorded, but their certificates stay good at these nodes, which have \
          yet to hear of it: {}. Run this again once those are back or removed",
         remote.names(fenced),
-        remote.names(unaware)
-    )
-}
-
-fn remark_on_exposure(remote: &Remote, fenced: &[NodeId], unaware: &[NodeId]) {
-    if !unaware.is_empty() {
-        eprintln!("Note: {}.", exposure(remote, fenced, unaware));
-    }
+        remote.names(&unaware)
+    );
+    doubts.raise_if_a_quorum(&unaware, reason);
+    Ok(())
 }
 
 /// A replacement counts once it is in service, which is a moment after it calls itself healthy.
@@ -288,7 +284,7 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 }
 
 /// Needs no shard to serve, since that is when it is needed.
-pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
+pub async fn declare_lost(args: DeclareLostArgs, doubts: &Doubts) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let nodes = named_anywhere(&mut remote, &args.nodes).await?;
     let caution = if args.force { Caution::Forced } else { Caution::Checked(&[]) };
@@ -296,7 +292,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
         true => anyhow!("{error:#}; --force fences them all the same"),
         false => error,
     })?;
-    remark_on_exposure(&remote, &nodes, &remote.spread_news().await?);
+    doubt_exposure(&remote, &nodes, doubts).await?;
     let outlook = match caution {
         Caution::Checked(_) | Caution::Waiving(_) => "Their shards recover without them.",
         Caution::Forced => "`roost status` says whether their shards recover.",

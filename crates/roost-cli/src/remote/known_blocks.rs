@@ -9,6 +9,7 @@ use roost_node::control::NodeReport;
 use roost_node::exec::blocks::{Block, BlockList};
 
 use super::Remote;
+use crate::doubts::Doubts;
 
 /// What the nodes that answer know of blocks.
 #[derive(Default)]
@@ -51,7 +52,7 @@ impl KnownBlocks {
             .collect()
     }
 
-    pub async fn tell(&self, remote: &Remote) -> Result<()> {
+    pub async fn tell(&self, remote: &Remote, doubts: &Doubts) -> Result<()> {
         let nodes = remote.config.nodes().filter(|node| !self.old_nodes.contains(node));
         let answers = remote.call_each::<()>(nodes, Method::PUT, "/v1/admin/blocks", &self.list);
         let (told, missed): (Vec<_>, Vec<_>) =
@@ -59,10 +60,10 @@ impl KnownBlocks {
         if let ([], [(_, Err(why)), ..]) = (&told[..], &missed[..]) {
             bail!("no node has confirmed the change: {why}");
         }
-        if !missed.is_empty() {
-            let names = remote.names(missed.iter().map(|(node, _)| node));
-            eprintln!("These nodes have not confirmed it, and will hear from their peers: {names}");
-        }
+        let missed = Vec::from_iter(missed.into_iter().map(|(node, _)| node));
+        let names = remote.names(&missed);
+        let reason = format!("these nodes will hear of it only from their peers: {names}");
+        doubts.raise_if_a_quorum(&missed, reason);
         if !self.old_nodes.is_empty() {
             let names = remote.names(&self.old_nodes);
             eprintln!("These nodes ignore blocks until they are upgraded: {names}");

@@ -3,6 +3,7 @@
 mod contact;
 mod gateways;
 mod known_blocks;
+pub mod shipping;
 mod targeted;
 
 use std::path::Path;

@@ -2,6 +2,7 @@
 
 mod apps;
 pub mod audits;
+mod backup;
 mod confinements;
 mod fence_check;
 mod migrations;
@@ -23,6 +24,7 @@ use roost_disk::Usage;
 use roost_node::exec::blocks::Block;
 use serde::Serialize;
 
+use self::backup::BackupHealth;
 pub use self::confinements::confinements_in_the_way;
 pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
@@ -52,8 +54,9 @@ struct Status {
     mode: Mode,
     /// Every node is up, is confirmed and can run all that the others can, every shard serves
     /// with five current copies, all metros reach each other, no node keeps lost writes,
-    /// no two sites share a machine, and no app is in trouble.
+    /// no two sites share a machine, no app is in trouble, and any backup keeps up.
     healthy: bool,
+    backup_is_behind: bool,
     shards: usize,
     shards_serving: usize,
     /// Those that serve with fewer than five current copies.
@@ -85,7 +88,9 @@ struct Finding {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let survey = Survey::take_afresh(&mut remote).await;
-    let mut status = Status::of(&remote, &survey, Partition::find_all(&remote, &survey).await);
+    let (partitions, backup) =
+        tokio::join!(Partition::find_all(&remote, &survey), BackupHealth::ask(&remote, &survey));
+    let mut status = Status::of(&remote, &survey, partitions, backup);
     let map = &remote.config.map;
     let is_up = |node| survey.answers().any(|it| it.0 == node);
     let is_out = |&node: &NodeId| map.node(node).state != NodeState::Active || !is_up(node);
@@ -95,7 +100,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Status {
-    fn of(remote: &Remote, survey: &Survey, partitions: Vec<Partition>) -> Self {
+    fn of(
+        remote: &Remote,
+        survey: &Survey,
+        partitions: Vec<Partition>,
+        backup: BackupHealth,
+    ) -> Self {
         let lines = survey.reports.iter().map(|(node, report)| NodeLine::of(remote, *node, report));
         let nodes: Vec<_> = lines.collect();
         let shards_serving = survey.shards.values().filter(|shard| shard.serving).count();
@@ -112,9 +122,11 @@ impl Status {
             healthy: is_whole
                 && partitions.is_empty()
                 && app_troubles.is_empty()
+                && !backup.is_behind
                 && !has_lost_writes(&nodes)
                 && shared_machines.is_empty()
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
+            backup_is_behind: backup.is_behind,
             shards: survey.shards.len(),
             shards_serving,
             shards_short,
@@ -136,6 +148,7 @@ impl Status {
                 .chain(apps::lacks(survey))
                 .chain(settings::advice(remote, survey))
                 .chain(settings::advice_on_key_sets(remote, survey))
+                .chain(backup.advice)
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,
@@ -379,6 +392,9 @@ impl fmt::Display for Status {
             }
             false if shards_serving == shards && !self.app_troubles.is_empty() => {
                 "serving, but WORK OF AN APP WAITS"
+            }
+            false if shards_serving == shards && self.backup_is_behind => {
+                "serving, but THE BACKUP IS BEHIND"
             }
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",

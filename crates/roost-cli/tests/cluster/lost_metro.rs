@@ -297,7 +297,10 @@ async fn the_backup_restarts_without_a_metro_and_that_time_stays_exportable_once
     cluster.kill(&LONDON).await;
     put(&cluster.client("nyc1-0"), "kept@nyc1", 1).await;
     // It waits 30 s for London's first bases, by when the others have theirs.
-    cluster.roost(&["backup", "start", store]).await.ok();
+    cluster
+        .roost(&["backup", "start", store, "--accept", "silent-nodes,missing-writes"])
+        .await
+        .ok();
     let then = moment().await;
     let line = ["export", "-", "--from", store, "--at", &then, "--partial"];
     let during = cluster.roost(&line).await.ok();

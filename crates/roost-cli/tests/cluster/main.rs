@@ -45,6 +45,7 @@ mod seeing_data;
 mod seeing_in;
 mod settings;
 mod shared_machines;
+mod silent_nodes;
 mod slow_names;
 mod stalls;
 mod stored_keys;

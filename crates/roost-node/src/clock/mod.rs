@@ -32,8 +32,9 @@ static MONOTONIC: Monotonic = Monotonic::new();
 /// Zero, unless `roost fault clock` has shifted this node's wall clock.
 static WALL_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
 
-/// What [`wall`] gives less the monotonic clock, as the core last had them.
+/// What [`cluster`] and [`wall`] give less the monotonic clock, as the core last had them.
 static CLUSTER_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
+static LATEST_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
 
 /// The machine's clocks, for the core to judge.
 pub fn now() -> Now {
@@ -48,15 +49,24 @@ pub fn instant() -> Instant {
 /// The time that tokens expire by: the cluster's, or that of most wall clocks if they dispute it and
 /// are later. This machine's wall clock cannot move it alone.
 pub fn wall() -> Timestamp {
-    Timestamp(
-        (instant().0 / NANOS_PER_MILLI).saturating_add_signed(CLUSTER_OFFSET_MS.load(Relaxed)),
-    )
+    run_on(&LATEST_OFFSET_MS)
 }
 
-/// Makes [`wall`] run on from the time that the core has settled on.
-pub fn follow(core: Now) {
-    let offset_ms = core.wall.0.wrapping_sub(core.instant.0 / NANOS_PER_MILLI);
-    CLUSTER_OFFSET_MS.store(offset_ms.cast_signed(), Relaxed);
+/// The cluster's time, which no jump of wall clocks moves. Timers and the backup's stamps go by it.
+pub fn cluster() -> Timestamp {
+    run_on(&CLUSTER_OFFSET_MS)
+}
+
+fn run_on(offset_ms: &AtomicI64) -> Timestamp {
+    Timestamp((instant().0 / NANOS_PER_MILLI).saturating_add_signed(offset_ms.load(Relaxed)))
+}
+
+/// Makes [`cluster`] and [`wall`] run on from the times that the core has settled on.
+pub fn follow(cluster: Now, latest: Now) {
+    for (offset, core) in [(&CLUSTER_OFFSET_MS, cluster), (&LATEST_OFFSET_MS, latest)] {
+        let offset_ms = core.wall.0.wrapping_sub(core.instant.0 / NANOS_PER_MILLI);
+        offset.store(offset_ms.cast_signed(), Relaxed);
+    }
 }
 
 /// The machine's own wall clock, whatever fault is in force.
@@ -154,7 +164,7 @@ mod tests {
     fn the_time_that_tokens_expire_by_stays_when_the_machines_clock_jumps() {
         const DAY: Duration = Duration::from_hours(24);
         let before = now();
-        follow(before);
+        follow(before, before);
         shift_wall(2 * DAY.as_millis() as i64);
         let (machine, cluster) = (now().wall, wall());
         shift_wall(0);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_backup::Moment;
+use roost_backup::{Moment, Stamp};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
 use roost_core::time::Timestamp;
@@ -30,7 +30,11 @@ struct Progress {
 
 #[derive(Serialize, Deserialize)]
 pub struct Report {
+    /// The time that stamps are made by.
     pub now: Timestamp,
+    /// At least that of every write that the node has answered. Release 0.5.0 does not say.
+    #[serde(default)]
+    pub stamp: Stamp,
     /// Empty unless a backup runs.
     pub shards: Vec<ShardReport>,
     /// Those that the node has found since it started.
@@ -46,7 +50,8 @@ pub struct ShardReport {
 
 impl Report {
     pub(crate) fn of(node: &Control) -> Self {
-        let (now, is_running) = (clock::wall(), node.folder().config().backup().plan.is_some());
+        let (now, stamp) = (clock::cluster(), node.with_node(|core| core.context().stamp));
+        let is_running = node.folder().config().backup().plan.is_some();
         let describe = |shard| {
             with(shard, |it| ShardReport {
                 shard,
@@ -55,7 +60,7 @@ impl Report {
             })
         };
         let shards = led_shards(node).into_iter().filter(|_| is_running).map(describe).collect();
-        Self { now, shards, gaps: GAPS.load(Ordering::Relaxed) }
+        Self { now, stamp, shards, gaps: GAPS.load(Ordering::Relaxed) }
     }
 }
 
@@ -96,7 +101,7 @@ pub async fn wait_for_first_bases(node: &Control, is_new: impl Fn(&ClusterMap, S
 fn with<T>(shard: ShardId, change: impl FnOnce(&mut Progress) -> T) -> T {
     let new = Progress {
         through: None,
-        led_from: clock::wall().into(),
+        led_from: clock::cluster().into(),
         log_trouble: None,
         upkeep_trouble: None,
     };

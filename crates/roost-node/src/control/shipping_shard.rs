@@ -294,7 +294,7 @@ impl LedShard<'_> {
         }
         self.note_progress();
         // Stamps never fall within a run, so only a new one can make them tell the time again.
-        if Moment(tail.committed.stamp.micros).since(clock::wall().into()) > MOST_AHEAD {
+        if Moment(tail.committed.stamp.micros).since(clock::cluster().into()) > MOST_AHEAD {
             self.to.begin_another_run("the time has been set back").await;
         }
         Ok(())
@@ -377,7 +377,7 @@ impl LedShard<'_> {
             pruning = pruning.and(note.await);
         }
         let renewal = async {
-            archive.renew_if_due(clock::wall().into(), plan.keep, || config.charter()).await?;
+            archive.renew_if_due(clock::cluster().into(), plan.keep, || config.charter()).await?;
             // The command of 0.4.0 wrote no index of its erasures.
             if !self.to.has_indexed.get() {
                 archive.add_erasures(ErasureFiles(Vec::new())).await?;

@@ -265,7 +265,7 @@ impl Driver {
             self.disks.give_up_fork(shard);
         }
         self.clock_file.follow(core.context().clock.setting());
-        clock::follow(core.context().clock.latest());
+        clock::follow(core.context().clock.now(), core.context().clock.latest());
         self.node.clients.time.follow(core.context());
         self.node.clients.elsewhere.follow(core.elsewhere(), self.node.folder());
         let watches = &self.node.exec.watch_mailbox;

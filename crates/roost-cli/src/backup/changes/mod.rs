@@ -10,7 +10,7 @@ mod sink;
 mod source;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_backup::{Address, BrokenFeed, Cut, Feed, Moment, Reader, Step};
@@ -22,10 +22,11 @@ use self::postgres::{Database, Tables};
 use self::printer::Printer;
 use self::sink::{Bookmark, Opening, Sink};
 use self::source::{PATIENCE, Source};
-use super::continuous::{Keys, SHIPPING_POLL, When, check_class_names, config_of, doubt_torn_cut};
+use super::continuous::{Keys, When, check_class_names, config_of, doubt_torn_cut};
 use super::export_past::check_filter;
-use crate::doubts::Doubts;
+use crate::doubts::{Doubt, Doubts};
 use crate::output::printable;
+use crate::remote::shipping::SHIPPING_POLL;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -130,22 +131,27 @@ impl Job<'_> {
             }
         };
         self.must_resync = false;
-        let mut feed = Feed::resume(reader, self.filter.clone(), bookmark.cursor.clone()).await?;
-        let (mut shapes, mut advanced_at) = (None::<Shapes>, Instant::now());
+        let mut feed =
+            Feed::resume(reader.in_run(None), self.filter.clone(), bookmark.cursor.clone()).await?;
+        let (mut shapes, mut goal, mut waited) = (None::<Shapes>, present.goal(), Duration::ZERO);
         self.has_begun = true;
-        while self.args.follow || !present.is_reached_by(&bookmark.cursor) {
+        while self.args.follow || !goal.is_reached(feed.reader(), bookmark.cursor.at).await? {
             let changes = match feed.step().await? {
                 Step::Changes(changes) => changes,
-                Step::Awaits(_) if !self.args.follow && self.args.store.is_some() => break,
+                Step::Awaits(_) if waited < PATIENCE => {
+                    tokio::time::sleep(SHIPPING_POLL).await;
+                    waited += SHIPPING_POLL;
+                    continue;
+                }
                 Step::Awaits(shard) => {
-                    ensure!(
-                        advanced_at.elapsed() < PATIENCE,
+                    let why = format!(
                         "the store has nothing of shard {shard} after {}. `roost backup status` may \
                          say why",
                         feed.time()
                     );
-                    tokio::time::sleep(SHIPPING_POLL).await;
-                    continue;
+                    ensure!(!self.args.follow, why);
+                    self.doubts.raise(Doubt::MissingWrites, why);
+                    return Ok(());
                 }
             };
             let shapes = match shapes.take().filter(|it| it.charter == feed.charter().number) {
@@ -161,7 +167,10 @@ impl Job<'_> {
                 bookmark.cursor = cursor.clone();
                 sink.commit(&bookmark).await?;
             }
-            advanced_at = Instant::now();
+            // Otherwise all waits count as one, so the command ends however far off its goal is.
+            if self.args.follow {
+                waited = Duration::ZERO;
+            }
             if self.trouble.take().is_some() {
                 eprintln!("The feed goes on.");
             }

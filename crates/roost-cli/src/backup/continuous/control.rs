@@ -1,34 +1,17 @@
-//! `roost backup`: starts and stops the continuous backup, and erases ids from it.
+//! `roost backup`: its actions, and the one that stops the continuous backup.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use anyhow::{Result, anyhow};
+use roost_backup::{Address, Moment};
+use roost_config::{BackupChange, BackupPlan, ConfigChange};
+use tokio::time::{sleep, timeout};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{
-    Access, Address, Archive, ErasureFiles, Key, Moment, NoBackup, Store, StoreLink,
-};
-use roost_client::Method;
-use roost_config::{BackupChange, BackupPlan, ConfigChange, OtherStore, files};
-use roost_core::owner::backup::StoreSites;
-use roost_node::admin::confinements::{Page, Query};
-use roost_node::control::secrets::SecretOrder;
-use roost_node::control::shipping::BackupKeys;
-
-use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, wait_for};
-use super::source::{Also, Keys, link_to};
-use super::{erase, erased, status};
+use super::past::{ObjectArgs, wait_for};
+use super::source::Keys;
+use super::start::{StartArgs, set_secret, start};
+use super::{erase, status};
 use crate::doubts::{Doubt, Doubts};
-use crate::operator::{hex, random_bytes};
-use crate::output::printable;
-use crate::remote::{CALLS_AT_ONCE, Remote, Targeted};
-use crate::status::Survey;
-
-const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
-const SHORTEST_KEEP: Duration = Duration::from_secs(10);
-const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
-const LARGE_FILE_PATIENCE: Duration = Duration::from_secs(10);
-const EARLIER_STORE_PATIENCE: Duration = Duration::from_secs(10);
+use crate::remote::shipping::{SHIPPING_PATIENCE, SHIPPING_POLL, time_of_all_writes};
+use crate::remote::{Remote, Targeted};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -48,297 +31,53 @@ pub enum Action {
     },
 }
 
-#[derive(clap::Args)]
-pub struct StartArgs {
-    /// `s3://BUCKET/PREFIX`, with the usual AWS_ variables, or a folder that every node has at this path
-    store: Address,
-    /// How far back a restore can go [default: as last set for this store, or 30d]
-    #[arg(long, value_parser = humantime::parse_duration)]
-    keep: Option<Duration>,
-    /// The site that the store counts as lying in. Confined objects need it
-    #[arg(long)]
-    site: Option<String>,
-    /// Send everything to this store, and no longer to those that --also has named
-    #[arg(long, conflicts_with = "also")]
-    alone: bool,
-    #[command(flatten)]
-    keys: Keys,
-}
-
 pub async fn run(Targeted { target, action }: Targeted<Action>, doubts: &Doubts) -> Result<()> {
     match action {
         Action::Start(args) => start(Remote::connect_agreed(target).await?, args, doubts).await,
         Action::Status(args) => status::show(Remote::connect(target).await?, args).await,
-        Action::Stop { keys } => stop(Remote::connect_agreed(target).await?, &keys).await,
+        Action::Stop { keys } => stop(Remote::connect_agreed(target).await?, &keys, doubts).await,
         Action::Erase { object } => {
             erase::run(&Remote::connect_agreed(target).await?, &object, doubts).await
         }
     }
 }
 
-/// An option that is left out stays as it last was for this store.
-fn plan_of(remote: &Remote, args: &StartArgs) -> Result<BackupPlan> {
-    let StartArgs { store, keep, site, alone, keys } = args;
-    let last = remote.config.last_plan_for(store);
-    let keep = keep.or(last.map(|plan| plan.keep)).unwrap_or(DEFAULT_KEEP);
-    ensure!(keep >= SHORTEST_KEEP, "--keep is at least {SHORTEST_KEEP:?}");
-    let site = site.as_ref().map(|name| remote.site_named(name)).transpose()?;
-    let site = site.or(last.and_then(|plan| plan.site));
-    let (mut others, mut named) = (Vec::<OtherStore>::new(), BTreeSet::new());
-    for Also { sites, store: other } in &keys.also {
-        let is_new = other != store && others.iter().all(|it| it.store != *other);
-        ensure!(is_new, "{other} is named twice");
-        if let Some(twice) = sites.iter().find(|&site| !named.insert(site)) {
-            bail!("--also names the site {twice:?} twice");
-        }
-        let sites = sites.iter().map(|name| remote.site_named(name)).collect::<Result<_>>()?;
-        others.push(OtherStore { store: other.clone(), sites });
-    }
-    if let Some(last) = last.filter(|_| others.is_empty() && !alone) {
-        others.clone_from(&last.others);
-    }
-    Ok(BackupPlan { store: store.clone(), keep, site, others, secret: hex(&random_bytes::<8>()?) })
-}
-
-async fn start(mut remote: Remote, args: StartArgs, doubts: &Doubts) -> Result<()> {
-    let (plan, StartArgs { store, keys, .. }) = (plan_of(&remote, &args)?, args);
-    check_confinements(&remote, &plan.sites()).await?;
-    let (key_file, keep, others) = (keys.file(remote.dir())?, plan.keep, plan.others.clone());
-    let for_nodes = claim_all(&remote, &plan, &keys, doubts).await?;
-    doubts.settle()?;
-    if for_nodes.others.iter().chain([&for_nodes.access]).any(Access::will_expire) {
-        eprintln!("The nodes get your AWS_SESSION_TOKEN, so run this again before it expires.");
-    }
-
-    let old = remote.config.backup().plan;
-    set_secret(&remote, &plan.secret, Some(serde_json::to_string(&for_nodes)?)).await?;
-    // The same address may now lead to an older copy of the store.
-    let (reader, _) = keys.whole_reader(&store, remote.dir()).await?;
-    let goes_on = old.as_ref().is_some_and(|old| old.store == store)
-        && reader.has_run(remote.config.backup().number).await?;
-    // The same keys may not open the old store, so this goes by what the nodes say.
-    if old.as_ref().is_some_and(|old| old.store != store) && !status::nodes_catch_up(&remote).await
-    {
-        eprintln!("The earlier store may lack the last writes.");
-    }
-    let change = match goes_on {
-        true => BackupChange::Revise(plan),
-        false => remote.config.start_of_run(plan, reader.last_run().await?),
-    };
-    remote.propose(ConfigChange::Backup(change)).await?;
-    if let Some(old) = old {
-        set_secret(&remote, &old.secret, None).await?;
-    }
-    println!("Backing up to {store}, and keeping {}.", humantime::format_duration(keep));
-    for other in &others {
-        println!(
-            "The shards of {} go to {}.",
-            status::sites_of(&remote, other).join(","),
-            other.store
-        );
-    }
-    println!(
-        "Keep a copy of {} elsewhere. Nothing can be restored without it.",
-        key_file.display()
-    );
-    match wait_for(&reader, cluster_time(&remote).await?, FIRST_BASES_PATIENCE).await? {
-        Some(from) => println!("Any time from {from} on can be restored."),
-        None => println!(
-            "The first bases are not all in yet; `roost backup status` shows when they are."
-        ),
-    }
-    Ok(())
-}
-
-async fn claim_all(
-    remote: &Remote,
-    plan: &BackupPlan,
-    keys: &Keys,
-    doubts: &Doubts,
-) -> Result<BackupKeys> {
-    let place = |other: Option<usize>| {
-        let link = link_to(&remote.config, plan, other);
-        let access = keys.access(&link.address, other.and(link.site.as_deref()));
-        (link, access)
-    };
-    let places = Vec::from_iter(plan.stores().map(place));
-    require_same_places(remote, &places, keys).await?;
-    let (mut stores, mut accesses) = (Vec::new(), Vec::new());
-    for (link, access) in places {
-        let claimed = claim(remote, &link.address, &access, keys).await;
-        let archive = claimed.with_context(|| format!("cannot back up to {}", link.address))?;
-        stores.push((link, archive));
-        accesses.push(access.for_nodes());
-    }
-    let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
-    carry_erasures_back(remote, plan, &stores[0].1, keys, doubts).await?;
-    Archive::link(&stores).await?;
-    Ok(BackupKeys { key, access, others: accesses })
-}
-
-/// Where an address leads depends on the command's variables and mounts. One that was used before and is now
-/// empty may be another place, outside the confinements of what would be sent there.
-async fn require_same_places(
-    remote: &Remote,
-    places: &[(StoreLink, Access)],
-    keys: &Keys,
-) -> Result<()> {
-    let config = &remote.config;
-    for (StoreLink { address, .. }, access) in places {
-        if config.plans_from_last().any(|plan| plan.has_store(address)) {
-            let is_ours = async {
-                let store = Store::open(address, access)?;
-                anyhow::Ok(
-                    Archive::is_in(&store).await?
-                        || Archive::restore_identity(store, keys.key(remote.dir())?, &config.id)
-                            .await?,
-                )
-            };
-            match is_ours.await {
-                Ok(true) => {}
-                Err(why) if !why.is::<NoBackup>() => {
-                    return Err(why.context(format!("cannot back up to {address}")));
-                }
-                _ => bail!(
-                    "{address} was a store of this backup, but now leads to an empty place. Give this \
-                     command the same AWS_ variables and mounts as before. If that store is lost or was \
-                     emptied, name another address"
-                ),
-            }
-        }
-    }
-    Ok(())
-}
-
-/// A store that is taken up again has the past of any id that was erased while others were in use, and a
-/// new one gets the answers that such an id still keeps. One of those others that is gone for good must
-/// not keep the backup from starting.
-async fn carry_erasures_back(
-    remote: &Remote,
-    plan: &BackupPlan,
-    to: &Archive,
-    keys: &Keys,
-    doubts: &Doubts,
-) -> Result<()> {
-    let plans_since_use =
-        |store: &Address| remote.config.plans_from_last().position(|it| it.has_store(store));
-    let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
-    let plans = remote.config.plans_from_last().take(missed.unwrap_or(1));
-    let mut since = Vec::from_iter(plans.map(|it| &it.store));
-    since.dedup();
-    if !since.is_empty() {
-        let files = erased::notes(remote).await?.into_iter().map(|it| it.file).collect();
-        to.add_erasures(ErasureFiles(files)).await?;
-    }
-    for store in since {
-        let list = async {
-            let other = Store::open(store, &keys.access(store, None))?;
-            Archive::open_even_without_identity(other, keys.key(remote.dir())?)
-                .await?
-                .list_erasures()
-                .await
-        };
-        let listed = tokio::time::timeout(EARLIER_STORE_PATIENCE, list).await;
-        match listed.ok().context("it does not answer").flatten() {
-            Ok(files) => to.add_erasures(files).await?,
-            Err(why) if remote.config.has_upgraded_since_using(store) => {
-                let reason = format!(
-                    "any id that was erased under release 0.3.0 may come back, since {store} cannot \
-                     be read: {why:#}"
-                );
-                doubts.raise(Doubt::UnreadErasures, reason);
-            }
-            Err(why) => eprintln!(
-                "This cannot copy the erasures of {store}, but the cluster knew them all: {why:#}."
-            ),
-        }
-    }
-    Ok(())
-}
-
-/// Fails unless this command and every node that answers can use the store.
-async fn claim(remote: &Remote, store: &Address, access: &Access, keys: &Keys) -> Result<Archive> {
-    if let Address::Folder(folder) = store {
-        std::fs::create_dir_all(folder)?;
-    }
-    let (key_file, opened) = (keys.file(remote.dir())?, Store::open(store, access)?);
-    if !key_file.try_exists()? {
-        ensure!(
-            !Archive::is_in(&opened).await?,
-            "it holds a backup already. Unless that is of another cluster, put its key back as {}",
-            key_file.display()
-        );
-        files::write_secret(&key_file, String::from(Key::generate()?))?;
-    }
-    let key = keys.key(remote.dir())?;
-    let archive = Archive::claim(opened.clone(), key.clone(), &remote.config.id).await?;
-    for remark in opened.try_limits(LARGE_FILE_PATIENCE).await? {
-        eprintln!("Note: {store} {remark}.");
-    }
-    let check = (store, BackupKeys { key, access: access.clone().for_nodes(), others: Vec::new() });
-    let (nodes, path) = (remote.config.nodes(), "/v1/admin/backup/check");
-    for (node, answer) in remote.call_each::<()>(nodes, Method::POST, path, &check).await {
-        let (name, Err(error)) = (remote.name(node), answer) else { continue };
-        match error.problem().filter(|problem| problem.code == "bad_store") {
-            Some(problem) => bail!("{name} cannot use it: {}", printable(&problem.detail)),
-            None => eprintln!("{name} does not answer, so it has not tried the store."),
-        }
-    }
-    Ok(archive)
-}
-
-/// A shard that does not answer now holds its log back by itself, if it must.
-async fn check_confinements(remote: &Remote, stores: &StoreSites) -> Result<()> {
-    let check = async |(shard, leader)| {
-        for with_names in [false, true] {
-            let query = Query { shard, with_names, after: None };
-            let page = remote.call::<Page>(leader, Method::POST, "/v1/admin/confinements", &query);
-            let mut all = page.await.into_iter().flat_map(|page| page.confinements);
-            let found = all.find(|it| !stores.respect(&it.sites));
-            if with_names {
-                let name =
-                    found.and_then(|it| it.names.first().map(|it| printable(&it.to_string())));
-                bail!(
-                    "{} is confined, so each of its sites must send to a store that lies within them. \
-                     Say where the store lies with --site, or give those sites their own with --also",
-                    name.unwrap_or(format!("an object of shard {shard}"))
-                );
-            } else if found.is_none() {
-                break;
-            }
-        }
-        Ok(())
-    };
-    let shards = Survey::take(remote).await.shards.into_iter();
-    let led = shards.filter_map(|(shard, view)| Some((shard, view.leader?)));
-    stream::iter(led).map(check).buffer_unordered(CALLS_AT_ONCE).try_collect().await
-}
-
-async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Result<()> {
-    let order = SecretOrder { name: name.into(), value };
-    Ok(remote.client()?.request(Method::PUT, "/v1/admin/backup/secret", &order).await?)
-}
-
-/// Waits until the store that is about to be left has every write up to `now`.
-async fn finish(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<Moment> {
-    let (reader, _) = keys.whole_reader(store, remote.dir()).await?;
-    wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
-}
-
-async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
+async fn stop(mut remote: Remote, keys: &Keys, doubts: &Doubts) -> Result<()> {
     // First, since it needs an admin's token. No other sees the plan.
-    let now = cluster_time(&remote).await?;
+    let now = time_of_all_writes(&remote).await?;
     let Some(BackupPlan { store, secret, .. }) = remote.config.backup().plan else {
         println!("No backup is running.");
         return Ok(());
     };
-    let shipped = finish(&remote, &store, keys, now).await;
+    let shipped = until_shipped(&remote, &store, keys, now).await;
+    if let Err(why) = &shipped {
+        let reason = format!("{store} may lack the last writes, and would never get them: {why:#}");
+        doubts.raise(Doubt::MissingWrites, reason);
+    }
+    doubts.settle()?;
     remote.propose(ConfigChange::Backup(BackupChange::Stop)).await?;
     set_secret(&remote, &secret, None).await?;
     println!("The backup has stopped. Nothing more is written to {store}, or deleted from it.");
-    match shipped {
-        Ok(_) => println!("It has every write up to {now}."),
-        Err(why) => eprintln!("It may lack the last writes: {why:#}."),
+    if shipped.is_ok() {
+        println!("It has every write up to {now}.");
     }
     Ok(())
+}
+
+/// Waits until the store has every write of the present run up to `now`. It may be away for a while.
+async fn until_shipped(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<()> {
+    let mut trouble = anyhow!("it is behind, or does not answer");
+    let look = async || {
+        let (reader, _) = keys.whole_reader(store, remote.dir()).await?;
+        let reader = reader.in_run(Some(remote.config.backup().number));
+        reader.heed_damage().await?;
+        wait_for(&reader, now, SHIPPING_PATIENCE).await?.ok_or_else(|| anyhow!("it is behind"))
+    };
+    let keep_looking = async {
+        while let Err(why) = look().await {
+            trouble = why;
+            sleep(SHIPPING_POLL).await;
+        }
+    };
+    timeout(SHIPPING_PATIENCE, keep_looking).await.map_err(|_| trouble)
 }

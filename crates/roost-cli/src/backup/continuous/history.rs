@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::past::{ObjectArgs, doubt_torn_cut, print_remarks, wait_if_recent};
 use super::source::{When, config_of, mention_repeats};
-use crate::doubts::Doubts;
+use crate::doubts::{Doubt, Doubts};
 use crate::output::{Table, print, print_json};
 
 #[derive(clap::Args)]
@@ -64,6 +64,13 @@ pub async fn run(
         reader.history(&key, within, &map, limit.get()).await?;
     ensure!(!windows.is_empty(), "the backup covers no time from {} to {to}", within.from);
     doubt_torn_cut(&reader, doubts);
+    let gaps = windows.windows(2).map(|pair| (pair[0].to, pair[1].from));
+    // Without the cluster, nothing tells whether it has lived on since the store's end.
+    let end = Some((windows[windows.len() - 1].to, to.min(now)));
+    for (from, to) in gaps.chain(end.filter(|(from, to)| from < to && object.from.is_none())) {
+        let reason = format!("the backup lacks any versions from {from} to {to}");
+        doubts.raise(Doubt::MissingWrites, reason);
+    }
     doubts.settle()?;
     let lines = versions.into_iter().map(|past| Line {
         time: reader.name_of(past.at),
@@ -83,9 +90,6 @@ pub async fn run(
         print(&table)?;
     }
     print_remarks(&reader);
-    for pair in windows.windows(2) {
-        eprintln!("The backup has a gap from {} to {}.", pair[0].to, pair[1].from);
-    }
     eprintln!("This covers {} to {}.", windows[0].from, windows[windows.len() - 1].to);
     if has_earlier {
         eprintln!("Only the last {limit} versions are shown. Use --limit or --until for others.");

@@ -8,10 +8,9 @@ pub mod history;
 mod past;
 pub mod restore;
 mod source;
+mod start;
 mod status;
 
 pub use self::erased::ErasedIds;
-pub use self::past::{
-    SHIPPING_POLL, cluster_time, doubt_torn_cut, own_time, print_remarks, wait_for, wait_if_recent,
-};
+pub use self::past::{doubt_torn_cut, own_time, print_remarks, wait_for, wait_if_recent};
 pub use self::source::{Keys, USUAL_SPREAD, When, check_class_names, config_of, mention_repeats};

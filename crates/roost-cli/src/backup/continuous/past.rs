@@ -11,16 +11,11 @@ use roost_core::owner::Inspection;
 use roost_core::owner::backup::Exported;
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest};
 use roost_node::control::catalog::Name;
-use roost_node::control::shipping::Report;
 
 use super::source::{Keys, When, check_class_names, config_of, mention_repeats};
 use crate::doubts::{Doubt, Doubts};
 use crate::remote::Remote;
-
-pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
-/// A time that is more recent than this may be on its way to the store.
-pub const SHIPPING_PATIENCE: Duration = Duration::from_secs(15);
-pub const SHIPPING_POLL: Duration = Duration::from_millis(500);
+use crate::remote::shipping::{SHIPPING_PATIENCE, SHIPPING_POLL, cluster_time};
 
 #[derive(clap::Args)]
 pub struct ObjectArgs {
@@ -146,12 +141,6 @@ pub fn store_of(remote: &Remote, named: Option<&Address>) -> Result<Address> {
     store.context(
         "no backup is running: see `roost backup start`, or name an earlier one with --from",
     )
-}
-
-pub async fn cluster_time(remote: &Remote) -> Result<Moment> {
-    let Report { now, .. } = remote.client()?.request(Method::GET, REPORT_PATH, &()).await?;
-    // It is cut to a whole millisecond, in which entries may have been stamped already.
-    Ok(Moment::from(now).plus(Duration::from_micros(999)))
 }
 
 pub fn own_time() -> Result<Moment> {

@@ -6,11 +6,12 @@ use roost_core::ids::ClusterId;
 use roost_node::admin::backup::Record;
 use roost_node::control::catalog::Name;
 
-use super::past::{ObjectArgs, Past, cluster_time};
+use super::past::{ObjectArgs, Past};
 use super::source::When;
 use crate::backup::put_back::{Options, PastObject, PutBack, Source, Timers};
 use crate::doubts::Doubts;
 use crate::remote::Remote;
+use crate::remote::shipping::cluster_time;
 
 #[derive(clap::Args)]
 #[command(mut_arg("replace", |it| it.help("With --as: overwrite the data that the other id has")))]

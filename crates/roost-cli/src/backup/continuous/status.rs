@@ -1,20 +1,18 @@
 //! `roost backup status`: what the nodes say of their shipping, and what the store really has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use roost_backup::{Moment, Repeated, Window};
-use roost_client::Method;
 use roost_config::{BackupPlan, OtherStore};
-use roost_node::control::shipping::Report;
 use serde::Serialize;
 
-use super::past::{REPORT_PATH, SHIPPING_PATIENCE, SHIPPING_POLL, cluster_time};
 use super::source::Keys;
 use crate::output::{print, print_json, write_facts};
 use crate::remote::Remote;
+use crate::remote::shipping::{Shipping, cluster_time};
 use crate::status::Survey;
 
 const TROUBLES_SHOWN: usize = 5;
@@ -58,7 +56,8 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
         (status.store, status.keep_seconds) = (Some(store.to_string()), keep.as_secs());
         let describe = |it: &OtherStore| (it.store.to_string(), sites_of(&remote, it));
         status.other_stores = others.iter().map(describe).collect();
-        status.ask_nodes(&remote).await;
+        let Shipping { behind, troubles } = Shipping::ask(&remote, remote.config.nodes()).await;
+        (status.behind_ms, status.troubles) = (behind.as_millis() as u64, troubles);
         let within = Window { from: now.minus(args.since), to: Moment::END };
         let look = async {
             let (reader, _) = args.keys.whole_reader(&store, remote.dir()).await?;
@@ -77,48 +76,6 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
 
 pub fn sites_of(remote: &Remote, other: &OtherStore) -> Vec<String> {
     other.sites.iter().map(|&site| remote.config.map.site(site).name.clone()).collect()
-}
-
-/// Waits until the leaders say that they have shipped every write so far. False if they do not.
-pub async fn nodes_catch_up(remote: &Remote) -> bool {
-    let began = Instant::now();
-    while began.elapsed() < SHIPPING_PATIENCE {
-        tokio::time::sleep(SHIPPING_POLL).await;
-        let (waited, mut status) = (began.elapsed(), Status::default());
-        status.ask_nodes(remote).await;
-        if status.troubles.is_empty() && Duration::from_millis(status.behind_ms) < waited {
-            return true;
-        }
-    }
-    false
-}
-
-impl Status {
-    async fn ask_nodes(&mut self, remote: &Remote) {
-        let config = &remote.config;
-        let mut unled =
-            BTreeSet::from_iter(config.map.shard_ids().filter(|&it| config.is_in_use(it)));
-        let mut troubles = BTreeMap::new();
-        for (node, report) in
-            remote.call_each::<Report>(config.nodes(), Method::GET, REPORT_PATH, &()).await
-        {
-            for shard in report.into_iter().flat_map(|report| report.shards) {
-                unled.remove(&shard.shard);
-                self.behind_ms = self.behind_ms.max(shard.behind_ms);
-                troubles.extend(shard.trouble.map(|why| (shard.shard, (remote.name(node), why))));
-            }
-        }
-        if let Some(first) = unled.first() {
-            self.troubles.push(format!(
-                "{} shards, such as {first}, have no leader that answers, so no later time can be \
-                 restored; see `roost status`",
-                unled.len()
-            ));
-        }
-        let lines =
-            troubles.iter().map(|(shard, (node, why))| format!("shard {shard} on {node}: {why}"));
-        self.troubles.extend(lines);
-    }
 }
 
 impl fmt::Display for Status {

@@ -37,16 +37,16 @@ pub fn follower(cluster: &Cluster, options: &[&str], output: impl Into<Stdio>) -
     command.stdout(output).kill_on_drop(true).spawn().unwrap()
 }
 
-fn parse(lines: &str) -> Vec<Value> {
+pub fn parse(lines: &str) -> Vec<Value> {
     lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-async fn changes(cluster: &Cluster, cursor: &str, options: &[&str]) -> Ran {
+pub async fn changes(cluster: &Cluster, cursor: &str, options: &[&str]) -> Ran {
     let cursor = cluster.dir().join(cursor);
     cluster.roost(&[&["changes", "--cursor", cursor.to_str().unwrap()], options].concat()).await
 }
 
-fn summary(ran: Ran) -> Value {
+pub fn summary(ran: Ran) -> Value {
     let lines = parse(&ran.ok()).into_iter();
     lines.map(|it| json!([it["change"], it["id"], it["key"], it["value"]])).collect()
 }

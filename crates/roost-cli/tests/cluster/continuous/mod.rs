@@ -2,6 +2,8 @@
 
 mod bucket;
 mod changes;
+mod erasures;
+mod last_writes;
 mod lost_shards;
 mod missing_files;
 mod postgres;

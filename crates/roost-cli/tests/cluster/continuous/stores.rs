@@ -174,6 +174,14 @@ async fn an_erasure_fails_while_a_dropped_store_or_a_nodes_folder_may_keep_the_i
     assert!(cluster.roost(&erase[..4]).await.error().contains("has not been told"));
 }
 
+async fn erase_zoe_out_of_reach_of(cluster: &Cluster, store: &str) {
+    let away = format!("{store}-away");
+    cluster.client("nyc1-0").object("register", "zoe").delete().await.unwrap();
+    fs::rename(store, &away).unwrap();
+    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    fs::rename(&away, store).unwrap();
+}
+
 #[tokio::test]
 async fn an_id_stays_erased_when_the_backup_returns_to_an_earlier_store() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
@@ -184,8 +192,7 @@ async fn an_id_stays_erased_when_the_backup_returns_to_an_earlier_store() {
     let then = moment().await;
     until_backed_up(&cluster, &then).await;
     cluster.roost(&["backup", "start", &spare]).await.ok();
-    client.object("register", "zoe").delete().await.unwrap();
-    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    erase_zoe_out_of_reach_of(&cluster, &main).await;
     cluster.roost(&["backup", "start", &main]).await.ok();
     let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
     assert!(error.contains("erased"), "{error}");
@@ -202,8 +209,7 @@ async fn an_id_stays_erased_when_the_backup_returns_to_its_stores_in_other_roles
     let then = moment().await;
     until_backed_up(&cluster, &then).await;
     cluster.roost(&["backup", "start", &spare]).await.ok();
-    client.object("register", "zoe").delete().await.unwrap();
-    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    erase_zoe_out_of_reach_of(&cluster, &us).await;
     cluster.roost(&["backup", "start", &uk, "--also", &format!("nyc1={us}")]).await.ok();
     let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
     assert!(error.contains("erased"), "{error}");
@@ -219,7 +225,8 @@ async fn the_backup_returns_to_an_earlier_store_from_one_that_hangs() {
     let pipe = disk.path().join("pipe");
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RUSR).unwrap();
     fs::rename(pipe, format!("{spare}/roost-backup.json")).unwrap();
-    let remarks = cluster.roost(&["backup", "start", &main]).await.remarks();
+    let remarks =
+        cluster.roost(&["backup", "start", &main, "--accept", "missing-writes"]).await.remarks();
     assert!(remarks.contains(&format!("cannot copy the erasures of {spare}")), "{remarks}");
     until_backed_up(&cluster, &moment().await).await;
 }
@@ -361,10 +368,9 @@ async fn an_id_stays_erased_though_the_spare_store_is_lost() {
     let then = moment().await;
     until_backed_up(&cluster, &then).await;
     cluster.roost(&["backup", "start", &spare]).await.ok();
-    client.object("register", "zoe").delete().await.unwrap();
-    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    erase_zoe_out_of_reach_of(&cluster, &main).await;
     fs::rename(&spare, disk.path().join("lost")).unwrap();
-    cluster.roost(&["backup", "start", &main]).await.ok();
+    cluster.roost(&["backup", "start", &main, "--accept", "missing-writes"]).await.ok();
     let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
     assert!(error.contains("erased"), "{error}");
 }
@@ -385,7 +391,7 @@ async fn a_live_export_lacks_an_erased_ids_answers_though_the_store_is_away_or_s
     erase_after_a_keyed_write(&cluster, "erased-id").await;
     fs::rename(&store, &away).unwrap();
     assert!(!cluster.roost(&["export", "-"]).await.ok().contains("erased-id"));
-    cluster.roost(&["backup", "stop"]).await.ok();
+    cluster.roost(&["backup", "stop", "--accept", "missing-writes"]).await.ok();
     assert!(!cluster.roost(&["export", "-"]).await.ok().contains("erased-id"));
 }
 
@@ -432,7 +438,7 @@ async fn a_rerun_is_refused_if_its_only_store_leads_to_an_empty_place() {
     fs::rename(&store, &away).unwrap();
     let error = cluster.roost(&["backup", "start", &store]).await.error();
     assert!(error.contains("empty place") && names_in(&store).is_empty(), "{error}");
-    cluster.roost(&["backup", "start", &new]).await.ok();
+    cluster.roost(&["backup", "start", &new, "--accept", "missing-writes"]).await.ok();
 }
 
 #[tokio::test]

@@ -145,7 +145,8 @@ async fn an_id_that_is_erased_just_after_the_time_was_set_back_is_hidden_at_the_
     set_clocks_and_accept(&cluster, "0", "-3600").await;
     assert_eq!(get(&ahead).await.json()["value"], "private");
     cluster.roaming_client("nyc2-0").object("register", "r").delete().await.unwrap();
-    cluster.roost(&["backup", "erase", "register", "r", "--from", &away]).await.ok();
+    let erase = ["backup", "erase", "register", "r", "--from", &away, "--accept", "kept-copies"];
+    cluster.roost(&erase).await.ok();
     let refusal = get(&ahead).await.error();
     assert!(refusal.contains("has been erased"), "{refusal}");
 }
