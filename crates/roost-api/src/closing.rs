@@ -36,6 +36,12 @@ impl Delay {
         Self { before_first, before_last: last_number, last_at: time }
     }
 
+    /// For the same timers under other numbers, which keep their order.
+    #[must_use]
+    pub fn renumbered(self, new: impl Fn(u64) -> u64) -> Self {
+        Self { before_first: new(self.before_first), before_last: new(self.before_last), ..self }
+    }
+
     /// Whether the timer with this number waits for the steps, if it would delete its object.
     pub fn holds_deadline(self, number: u64, due: Timestamp) -> bool {
         number <= self.before_last && due <= self.last_at + STEPS_WAITED_FOR

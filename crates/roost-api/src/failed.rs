@@ -16,6 +16,11 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const MAX_ERROR_BYTES: usize = 1024;
 
+const MIGRATION_FAILED: &str = "the migration failed: ";
+
+/// In the error of all work that a block has stopped.
+pub const IS_BLOCKED: &str = "is blocked";
+
 /// When work is due that only an operator starts again.
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -103,11 +108,30 @@ impl History {
         }
     }
 
+    pub fn is_blocked(&self) -> bool {
+        self.cause == Cause::Crashed && self.error.contains(IS_BLOCKED)
+    }
+
+    /// Whether its last try got no further than a build that cannot run it, or a migration that failed.
+    pub fn awaits_build(&self) -> bool {
+        self.cause == Cause::Unsupported
+            || self.cause == Cause::Crashed && self.error.starts_with(MIGRATION_FAILED)
+    }
+
     /// Such a message is kept only so that an operator can see it and retry it. It holds up no other
     /// and no deadline.
     pub fn is_of_refused_send(&self, kind: Kind) -> bool {
         (kind, self.cause) == (Kind::Message, Cause::Errored)
     }
+}
+
+/// What becomes of a turn whose object's migration has failed. Even a limit is no fault of its caller's.
+pub fn of_migration(why: &Failure) -> Failure {
+    Failure::Panicked(format!("{MIGRATION_FAILED}{why}")).within_limits()
+}
+
+pub fn is_of_migration(failure: &Failure) -> bool {
+    matches!(failure, Failure::Panicked(why) if why.starts_with(MIGRATION_FAILED))
 }
 
 /// As much of an error as is kept for an operator to see.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_api::runtime::Priority;
 use roost_types::ids::{NodeId, ObjectKey};
-use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
+use roost_types::request::{Delivery, Location, Operation, Problem, ReplyTo, Verdict};
 use roost_types::time::Instant;
 
 use super::backup::Barred;
@@ -97,6 +97,11 @@ impl Owner<'_> {
     fn enqueue(&mut self, object: &mut Object, (delivery, arrived): ArrivedCall) {
         // Behind a handler that hangs, nothing else would empty the queue.
         self.shed_late_requests(object, Some(&delivery));
+        if object.header.is_being_replaced()
+            && matches!(delivery.request.operation, Operation::Write(_))
+        {
+            object.on_write_refused(self.txn.cx.now.wall); // The next step saves that.
+        }
         let is_throttled = self.state.migrations.throttles(&delivery.request);
         let queued = self.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived);
         if let Err((reply_to, excess)) = queued {

@@ -134,7 +134,8 @@ impl Owner<'_> {
 
     fn review_held_mail(&mut self) {
         while let Some((row, mail)) = self.tasks().next_held_mail() {
-            if self.with_object(&mail.to, |_, object| object.header.importing) == Some(true) {
+            let open = |owner: &mut Self, it: &mut _| _ = owner.tasks().open_held_mail(it);
+            if self.with_object(&mail.to, open).is_some() {
                 self.tasks().skip_held_mail(&mail.to);
             } else {
                 self.tasks().release_held_mail(row);

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_api::failed::of_migration;
 use roost_api::runtime::{Call, Caller, Completion, Ending, Failure, Rows, Stride};
 use roost_storage::Patch;
 use roost_types::TurnResult;
@@ -63,7 +64,11 @@ impl Owner<'_> {
                 *result = Err(Problem::Unavailable);
                 self.stage_to_begin_with(object)
             }
-            (Ok(Err(failure)), _) => ConversionStage::Failed(failure.clone(), now),
+            (Ok(Err(why)), _) => {
+                let failure = of_migration(why);
+                *result = Ok(Err(failure.clone()));
+                ConversionStage::Failed(failure, now)
+            }
             _ => return,
         };
         let (version, release) = (object.header.version, object.code.release().cloned());
@@ -158,8 +163,7 @@ impl Owner<'_> {
     fn fail_conversion(&mut self, object: &mut Object, why: Failure) {
         let failure = match why {
             Failure::NoSuchMethod => why,
-            // Even a limit is no fault of the caller's.
-            _ => Failure::Panicked(format!("the migration failed: {why}")).within_limits(),
+            _ => of_migration(&why),
         };
         self.txn.cx.counters.handler_panics += 1;
         discard_staged_rows(&mut self.tasks(), object);

@@ -181,14 +181,14 @@ impl Owner<'_> {
     }
 
     fn deliver(&mut self, object: &mut Object, mail: Mail) {
-        if object.header.importing {
-            return self.tasks().hold_mail(&mail);
+        if object.header.is_partly_imported() {
+            return self.tasks().hold_mail(object, &mail);
         }
         let first_sender = match &mail.contents {
             MailContents::Batch(sender, _) if object.life == Life::Unborn => Some(sender.shard),
             _ => None,
         };
-        self.tasks().open_mail(object, mail.contents);
+        self.tasks().open_mail(object, mail.contents, None);
         if let Some(sender) = first_sender {
             let map = &self.txn.cx.map;
             let origin = map.has_shard(sender).then(|| map.shard_site(sender));

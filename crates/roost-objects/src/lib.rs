@@ -89,10 +89,7 @@ pub use self::object::{
 use self::object::{MAX_RUN_CALLS, RunQueue};
 pub use self::overdue::{first_due, has_overdue_work};
 pub use self::owner_turn::OwnerCall;
-pub use self::rows::{
-    DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
-    VERSION_FLOOR,
-};
+pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows, VERSION_FLOOR};
 pub use self::stored_json::stored_json;
 use self::tasks::EffectPlaces;
 pub use self::tasks::{

@@ -5,6 +5,7 @@
 
 use roost_api::runtime::Changes;
 use roost_storage::Patch;
+use roost_types::request::{Operation, Problem};
 use roost_types::time::Timestamp;
 
 use super::backup::{discard_import, discard_staged_rows};
@@ -12,7 +13,8 @@ use super::dedup::expire_keys;
 use super::leader::Owner;
 use super::migration::set_confinement;
 use super::object::Object;
-use super::rows::{DATA_PREFIX, DELAY_ROW, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
+use super::requests::Serving;
+use super::rows::{OnDelete, RowKind};
 use super::turns::ChainStart;
 
 impl Owner<'_> {
@@ -22,7 +24,9 @@ impl Owner<'_> {
         if is_due(object.retires_at()) {
             return self.migrations().retire(object);
         }
-        if is_due(object.expires_at()) {
+        if is_due(object.expires_at()) && object.is_owed_a_span() {
+            object.begin_owed_span(wall, self.state.conversions.would_fail(object));
+        } else if is_due(object.expires_at()) {
             if !self.tasks().may_erase(object, None) {
                 return;
             }
@@ -39,18 +43,38 @@ impl Owner<'_> {
         self.save(object, Patch::default());
     }
 
+    /// The request cannot run now, and that is neither its caller's doing nor its handler's.
+    #[cold]
+    pub fn note_refusal(&mut self, object: &mut Object, serving: &Serving) {
+        let is_write = matches!(serving.delivery.request.operation, Operation::Write(_));
+        if is_write && object.on_write_refused(self.txn.cx.now.wall) {
+            self.save(object, Patch::default());
+        }
+    }
+
+    /// Why the delete must wait, if it would pass work that has had no chance to run.
+    pub fn obstacle_to_delete(&mut self, object: &Object, delete: &Operation) -> Option<Problem> {
+        let wall = self.txn.cx.now.wall;
+        if object.has_due_task_for_newer_build(wall) {
+            return Some(Problem::OldBuild);
+        } else if matches!(delete, Operation::DeleteForImport) || object.header.schema.is_none() {
+            return None; // Its data is to give way to a backup's, or it has none.
+        }
+        let is_due = object.header.next_task.is_some_and(|it| it.due <= object.time(wall));
+        match object.is_converting() && is_due {
+            true => Some(Problem::Unavailable),
+            false => self.tasks().obstacle_to_untried_work(object),
+        }
+    }
+
     /// Removes the tenant's rows, the timers, the pin and the confinement.
     pub fn erase(&mut self, object: &mut Object) {
         discard_import(&mut self.txn, object);
         discard_staged_rows(&mut self.tasks(), object);
         self.migrations().abort_transfer(&object.key);
         self.tasks().cancel_all_timers(object);
-        let erased = Patch::clearing(DATA_PREFIX)
-            .remove(FAILED_EFFECTS_ROW)
-            .remove(LIVES_ROW)
-            .remove(DELAY_ROW);
         object.delay = None;
-        self.txn.write(&object.space, erased);
+        self.txn.write(&object.space, RowKind::dropping(|it| it.delete == OnDelete::Dropped));
         self.migrations().linger(&object.key, &object.header.confined_to, None);
         set_confinement(&mut self.txn, object, Vec::new());
         let header = &mut object.header;

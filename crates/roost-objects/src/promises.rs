@@ -5,44 +5,64 @@
 //! record, in the same log entry as its changes. All of this is rows, so it outlasts whatever they do.
 
 use bytes::Bytes;
-use roost_api::runtime::{Failure, Message};
+use roost_api::runtime::{Failure, Message, Rows};
 use roost_types::request::{Answer, Problem, Verdict};
 
 use super::dedup::answer_key;
 use super::gates::{HeldOutput, HeldReply, PromisedTry};
 use super::leader::Owner;
 use super::object::Object;
-use super::rows::{AnswerPromise, Lineage, PromiseId};
+use super::rows::{AnswerPromise, CallbackMark, Lineage, PromiseId, PromiseNotes, row};
 use super::tasks::Task;
 
 /// The caller saves the object after each of these.
 impl Owner<'_> {
-    pub fn make_promise(&mut self, object: &mut Object, id: PromiseId, promise: &AnswerPromise) {
+    pub fn make_promise(
+        &mut self,
+        object: &mut Object,
+        id: PromiseId,
+        promise: &AnswerPromise,
+        notes: &PromiseNotes,
+    ) {
+        let mut name = id.row();
+        if notes.answerer.is_some() && self.txn.space(&object.space).get(&name).is_some() {
+            name = row(&[&name, &object.header.next_serial().to_be_bytes()]);
+        }
         object.header.awaited += 1;
-        self.txn.put(&object.space, id.row(), promise);
+        self.txn.put(&object.space, name, &(promise, notes));
     }
 
     /// Tells whoever waits for a task how its turn ended. If the outcome is a placeholder, they go on
-    /// to wait for that promise.
+    /// to wait for that promise, which the `answerer` is to keep.
     pub fn pass_on_outcome(
         &mut self,
         object: &mut Object,
         task: Task,
         lineage: Lineage,
         result: Result<Bytes, Failure>,
+        answerer: Option<CallbackMark>,
     ) {
-        let id = PromiseId::of_callback(lineage);
-        let promise = match task {
+        let (id, next) = (PromiseId::of_callback(lineage), PromiseId::of_placeholder(&result));
+        let nobody = AnswerPromise::Attempt(None);
+        let (promise, unheard) = match task {
             Task::Message { from, message: Message { reply: Some(callback), .. } } => {
-                Some(AnswerPromise::Reply { to: from, callback, lineage })
+                (AnswerPromise::Reply { to: from, callback, lineage }, None)
             }
-            Task::Own { timer: None, .. } => self.tasks().take_promise(object, id),
-            _ => None,
+            Task::Own { timer: None, call, .. } => {
+                let Some((promise, notes)) = self.tasks().take_promise(object, id, &call) else {
+                    return;
+                };
+                (promise, notes.unheard)
+            }
+            _ if result.is_ok() && next.is_none() => return,
+            Task::Message { from, message } => (nobody, Some((from, message.call))),
+            Task::Own { call, .. } => (nobody, Some((object.key.clone(), call))),
+            _ => unreachable!("no other task has a turn"),
         };
-        let Some(promise) = promise else { return };
-        let next = PromiseId::of_placeholder(&result);
         if let Some(next) = next {
-            self.make_promise(object, next, &promise);
+            self.make_promise(object, next, &promise, &PromiseNotes { answerer, unheard });
+        } else if let (Err(refusal), Some(send)) = (&result, unheard) {
+            self.tasks().keep_send_refused_later(object, send, lineage, refusal);
         }
         let answer = Answer { result, version: object.header.version };
         match promise {

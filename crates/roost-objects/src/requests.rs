@@ -22,7 +22,7 @@ use super::leader::Owner;
 use super::migration::{BirthHints, site_on_time};
 use super::object::{Applied, Life, Object};
 use super::owner_turn::{OwnerCall, TurnCause};
-use super::rows::{AnswerPromise, PromiseId};
+use super::rows::{AnswerPromise, PromiseId, PromiseNotes};
 use super::tasks::MailRoom;
 use super::turns::ChainStart;
 
@@ -40,7 +40,7 @@ pub struct Serving {
     /// The time has been checked for it.
     pub was_deferred: bool,
     /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
-    /// begins, so its answer is of that version.
+    /// begins, so its answer is of that version. A put-back's repeat has that of its commit here.
     pub reads_version: Option<Version>,
     /// Of the code that runs it.
     deploy: DeployNumber,
@@ -140,7 +140,7 @@ impl Owner<'_> {
     /// Otherwise it has been answered from its record, or declined.
     fn is_to_be_served(
         &mut self,
-        object: &Object,
+        object: &mut Object,
         rows: &SpaceView,
         serving: &mut Serving,
     ) -> bool {
@@ -151,6 +151,9 @@ impl Owner<'_> {
         let Some(problem) = self.obstacle_to(object, &serving.delivery.request) else {
             return true;
         };
+        if object.closing.is_none() {
+            self.note_refusal(object, serving);
+        }
         self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
         false
     }
@@ -212,9 +215,10 @@ impl Owner<'_> {
                 self.conclude(object, &serving, result, applied);
             }
             order
-                if order.deletes() && object.has_due_task_for_newer_build(self.txn.cx.now.wall) =>
+                if order.deletes()
+                    && let Some(problem) = self.obstacle_to_delete(object, order) =>
             {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
+                self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             }
             Operation::Delete | Operation::DeleteForImport => {
                 let changes = Changes { delete: true, ..Changes::default() };
@@ -342,6 +346,7 @@ impl Owner<'_> {
         if !self.disks_admit(object, &serving.delivery.request, changes, answer_bytes)
             || (shows_time && changes.is_empty() && !self.may_grow(object))
         {
+            self.note_refusal(object, serving);
             return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
         if !self.tasks().has_room_for_request(object, changes) {
@@ -369,7 +374,7 @@ impl Owner<'_> {
                     Some(key) => key.promise(&self.txn, object, &serving.delivery.request),
                     None => AnswerPromise::Attempt(serving.delivery.attempt),
                 };
-                self.make_promise(object, id, &promise);
+                self.make_promise(object, id, &promise, &PromiseNotes::default());
                 self.conclude(object, serving, Ok(id.placeholder()), applied);
             }
         }

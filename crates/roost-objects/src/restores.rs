@@ -3,7 +3,9 @@
 use roost_storage::Patch;
 use roost_types::request::{Operation, Placement, Problem, Verdict};
 
-use super::backup::{discard_import, import, is_at_first_page, move_staged_rows, replace};
+use super::backup::{
+    ReplacementOutcome, discard_import, import, is_at_first_page, move_staged_rows, replace,
+};
 use super::leader::Owner;
 use super::migration::ClaimPlaced;
 use super::object::{Applied, Object};
@@ -21,14 +23,22 @@ impl Owner<'_> {
             return self.ask_to_repeat(&serving);
         }
         let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
+        // Before it can leave for its site.
+        self.tasks().open_held_mail(object);
         self.conclude(object, &serving, result.map(|()| NULL), applied);
     }
 
-    pub fn serve_replacement(&mut self, object: &mut Object, serving: Serving) {
+    pub fn serve_replacement(&mut self, object: &mut Object, mut serving: Serving) {
         let Operation::Replace(step) = &serving.delivery.request.operation else {
             unreachable!("only a replacement is served here")
         };
-        let (result, applied) = replace(&mut self.tasks(), object, step);
+        let (result, applied) = match replace(&mut self.tasks(), object, step) {
+            ReplacementOutcome::Now(result, applied) => (result, applied),
+            ReplacementOutcome::Earlier(version) => {
+                serving.reads_version = version;
+                (Ok(()), None)
+            }
+        };
         self.conclude(object, &serving, result.map(|()| NULL), applied);
     }
 

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use roost_api::failed::is_of_migration;
 use roost_api::runtime::Failure;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
@@ -126,6 +127,14 @@ impl Owner<'_> {
         }
         if let Ok(Err(Failure::Panicked(_))) = *result {
             self.txn.cx.counters.handler_panics += 1;
+        }
+        let is_turned_away = match &*result {
+            Ok(Ok(_)) | Err(Problem::Overloaded) => false,
+            Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))) | Err(_) => true,
+            Ok(Err(failure)) => is_of_migration(failure),
+        };
+        if is_turned_away {
+            self.note_refusal(object, call);
         }
         match &mut *result {
             // The gateway's build has the method and lets the caller use it, so a retry may succeed.

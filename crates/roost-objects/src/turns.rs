@@ -16,7 +16,7 @@ use roost_types::trace::TraceId;
 use super::leader::{Owner, may_start_work};
 use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
 use super::owner_turn::{HandlerNotes, OwnerCall, OwnerTurn, TaskCall, TurnCause, has_callback};
-use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows};
+use super::rows::{CallbackMark, Descendants, Lineage, LineageStep, PromiseId, TenantRows};
 use super::tasks::{DueTask, Task};
 use super::ticket::{OwnerTicket, ReturnedTurn};
 
@@ -82,6 +82,9 @@ impl Owner<'_> {
         self.shed_late_requests(object, None);
         if object.header.is_being_replaced() {
             self.continue_replacement(object);
+            return None;
+        }
+        if self.tasks().open_held_mail(object) {
             return None;
         }
         if object.has_closed_or_reopened(wall) {
@@ -246,7 +249,7 @@ impl Owner<'_> {
             Ending::Refusal(refusal) => Err(*refusal),
             _ => Ok(applied.promise.map_or(result, PromiseId::placeholder)),
         };
-        self.pass_on_outcome(object, due.task, due.lineage, outcome);
+        self.pass_on_outcome(object, due.task, due.lineage, outcome, applied.answerer);
         self.save_with(object, |rows| applied.write(rows));
     }
 
@@ -295,7 +298,8 @@ impl Owner<'_> {
         if fills || object.header.schema.is_some() {
             object.header.schema = object.code.schema();
         }
-        let mut promise = None;
+        let (mut promise, mut answerer) = (None, None);
+        let is_task = matches!(origin, ChainStart::Task(_));
         if sends || !timers.is_empty() {
             let (node, version) = (self.txn.cx.incarnation, object.header.version);
             let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(true);
@@ -307,12 +311,13 @@ impl Owner<'_> {
             let mut descendants = Descendants::of(cause);
             for (name, timer) in std::mem::take(timers) {
                 let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
-                self.tasks().set_timer(object, name, timer, time);
+                self.tasks().set_timer(object, name, timer);
             }
             for (effect, place) in effects.drain(..).zip(0..) {
                 let lineage = descendants.next(step_to(&effect, cause));
                 if answered_by == Some(StartedWork::Effect(place)) {
                     promise = Some(PromiseId::after_effect(lineage));
+                    answerer = effect.then.as_ref().filter(|_| is_task).map(CallbackMark::of);
                 }
                 self.tasks().record_effect(object, lineage, effect);
             }
@@ -320,11 +325,12 @@ impl Owner<'_> {
                 let lineage = descendants.next(&message);
                 if answered_by == Some(StartedWork::Message(place)) {
                     promise = Some(PromiseId::after_message(lineage));
+                    answerer = message.reply.as_ref().filter(|_| is_task).map(CallbackMark::of);
                 }
                 self.tasks().send_message(object, lineage, message);
             }
         }
         let data = std::mem::take(rows);
-        Some(Applied { data, filled: fills && was_empty, promise, ..Applied::default() })
+        Some(Applied { data, filled: fills && was_empty, promise, answerer, ..Applied::default() })
     }
 }

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use roost_core::cluster::NodeState;
 use roost_core::collections::Map;
 use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
-use roost_core::owner::backup::PORTABLE;
-use roost_core::owner::{KEY, KEY_GENERATION};
+use roost_core::owner::backup::imported_prefixes;
 use roost_sdk::runtime::{Direction, Rows};
 
 use crate::{PATROL_PERIOD, Sim};
@@ -161,8 +160,8 @@ impl Sim {
         let is_bare_claim = header.importing && {
             let storage = self.core(id).expect("it holds a lease").shards().storage();
             let rows = storage.latest(shard, &(&object).into());
-            PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).all(|prefix| {
-                let from = (Bound::Included(*prefix), Bound::Unbounded);
+            imported_prefixes().all(|prefix| {
+                let from = (Bound::Included(prefix), Bound::Unbounded);
                 let first = rows.scan(from, Direction::Ascending, 1).pop();
                 first.is_none_or(|(row, _)| !row.starts_with(prefix))
             })

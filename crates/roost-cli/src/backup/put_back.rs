@@ -14,7 +14,7 @@ use roost_config::ClusterConfig;
 use roost_core::cluster::{ClusterMap, Slot};
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::owner::Inspection;
-use roost_core::owner::backup::{Inventory, PageNumber};
+use roost_core::owner::backup::{Inventory, PageNumber, is_delay};
 use roost_core::owner::confined::{BACKED_UP_ELSEWHERE, shard_in};
 use roost_core::request::{Placement, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest, Record};
@@ -310,6 +310,7 @@ struct LiveObject {
     name: Name,
     key: ObjectKey,
     birth_site: Option<SiteId>,
+    takes_delays: bool,
 }
 
 impl LiveObject {
@@ -317,7 +318,13 @@ impl LiveObject {
         let (map, gateways) = (&remote.config.map, Gateways::new(remote));
         let key = ObjectKey::new(&name.tenant, &name.class, &name.id)?;
         let gateway = gateways.near(map.shard(map.registrar(Slot::of(&key))).anchor)?;
-        let mut live = Self { gateway, name: name.clone(), key, birth_site: record.site_in(map) };
+        let mut live = Self {
+            gateway,
+            name: name.clone(),
+            key,
+            birth_site: record.site_in(map),
+            takes_delays: map.wire_9_in_force(),
+        };
         let now: Inspection = live.ask(PutBackOrder::Inspect).await?;
         // Each page waits for the last one, so they take the shortest way.
         let newborn =
@@ -340,7 +347,8 @@ impl LiveObject {
         }
         let mut number = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
         for page in pages.read()? {
-            let rows = page?.0.into_iter().map(|row| inventory.staged(row)).collect();
+            let rows = page?.0.into_iter().filter(|(row, _)| self.takes_delays || !is_delay(row));
+            let rows = rows.map(|row| inventory.staged(row)).collect();
             self.step(ReplacementStep::Stage(number, rows)).await.map_err(with_advice)?;
             number = number.next();
         }

@@ -15,16 +15,15 @@ use roost_types::ids::{ObjectKey, Version};
 use roost_types::time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::PORTABLE;
 use super::floor::MAX_RESTORED_VERSION;
 use crate::dedup::{KeyRecord, import_key};
 use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::lives::{self, Lives};
 use crate::rows::{
-    ASKED, AWAITED, AnswerPromise, DATA_PREFIX, DELAY_ROW, EFFECT, FAILED, FAILED_EFFECTS_ROW,
-    FileId, Header, IMPORT_ROW, KEY, LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage,
-    PROMISE, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
+    AWAITED, AnswerPromise, Fates, FileId, Header, IMPORT_ROW, KEY, LAST_WRITE_ROW, LIVES_ROW,
+    LastWrite, LastWriteRow, Lineage, OnImport, PatchExt, RECEIPTS, RowKind, RowsExt, TASK, TaskId,
+    UNSENT, decode,
 };
 use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row, receiver_of_ask};
 use crate::txn::Txn;
@@ -85,23 +84,35 @@ pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
     fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
         codec::decode::<T>(value).is_ok()
     }
-    match row.get(..1).unwrap_or_default() {
-        _ if row.len() > MAX_ROW_KEY_BYTES => false,
-        DATA_PREFIX => true,
-        TASK => row.len() == TaskId::ROW_BYTES && holds::<Task>(value),
-        TIMER => holds::<TaskId>(value),
-        EFFECT => holds::<EffectRecord>(value),
-        FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
-        FAILED => is_failed_work_row(row, value),
-        KEY => holds::<KeyRecord<Timestamp>>(value),
-        UNSENT => holds::<MailItem>(value),
-        AWAITED if row.starts_with(PROMISE) => holds::<AnswerPromise>(value),
-        AWAITED => value.len() <= 1,
-        ASKED => receiver_of_ask(row).is_some() && holds::<Timestamp>(value),
-        DELAY_ROW => row == DELAY_ROW && holds::<Delay>(value),
-        LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<LastWriteRow>(value),
-        LIVES_ROW => row == LIVES_ROW && holds::<Lives>(value),
-        _ => false,
+    let Some(kind) = RowKind::of(row).filter(|_| row.len() <= MAX_ROW_KEY_BYTES) else {
+        return false;
+    };
+    match kind {
+        RowKind::Data => true,
+        RowKind::Task => row.len() == TaskId::ROW_BYTES && holds::<Task>(value),
+        RowKind::TimerName => holds::<TaskId>(value),
+        RowKind::Effect => holds::<EffectRecord>(value),
+        RowKind::FailedEffects => holds::<Vec<EffectRecord>>(value),
+        RowKind::FailedWork => is_failed_work_row(row, value),
+        RowKind::ExpiringKey => holds::<KeyRecord<Timestamp>>(value),
+        RowKind::Unsent => holds::<MailItem>(value),
+        RowKind::Promise => holds::<AnswerPromise>(value),
+        RowKind::AwaitedReceiver => value.len() <= 1,
+        RowKind::OpenAsk => receiver_of_ask(row).is_some() && holds::<Timestamp>(value),
+        RowKind::Delay => holds::<Delay>(value),
+        RowKind::LastWrite => holds::<LastWriteRow>(value),
+        RowKind::Lives => holds::<Lives>(value),
+        RowKind::Key
+        | RowKind::OwedSender
+        | RowKind::PassingReplies
+        | RowKind::Receipts
+        | RowKind::Reservation
+        | RowKind::PastMoves
+        | RowKind::Staged
+        | RowKind::StagingProgress
+        | RowKind::ImportProgress
+        | RowKind::Header
+        | RowKind::ArrivingCopy => false,
     }
 }
 
@@ -183,11 +194,16 @@ fn lapsed_receipt(run: u64) -> FileId {
     FileId(xxh3_64(&run.to_be_bytes()))
 }
 
+/// Whether all such rows of a partly imported object have come with the import.
+fn is_only_imported(fates: Fates) -> bool {
+    matches!(fates.import, OnImport::State | OnImport::Timers | OnImport::Work | OnImport::Derived)
+}
+
 /// Whether the object is the empty page that an import sends ahead of a pin or a confinement.
 pub(crate) fn is_bare_claim(txn: &Txn<'_>, object: &Object) -> bool {
     let rows = txn.space(&object.space);
     is_at_first_page(txn, object)
-        && PORTABLE.iter().all(|prefix| rows.under(prefix, None, 1).is_empty())
+        && RowKind::all_with(is_only_imported).all(|it| rows.under(it.prefix(), None, 1).is_empty())
 }
 
 /// Whether an import has claimed the object, and sent no page since.
@@ -226,7 +242,9 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
         tasks.txn.cx.counters.births += 1;
         object.header.schema = page.schema;
         let exported = Header { version: page.version, time: page.time, ..Header::default() };
+        let refused_here = object.last_write.refused_since;
         object.last_write = LastWrite::of(&exported, &tasks.txn.space(&object.space));
+        object.last_write.refused_since = object.last_write.refused_since.or(refused_here);
         tasks.adopt_failed_work(object);
         begin_life(tasks.txn, object);
     }
@@ -256,13 +274,12 @@ pub(crate) fn discard_import(txn: &mut Txn<'_>, object: &mut Object) {
     let mut receipts = settled_receipts(txn, object);
     let taken: Option<PageNumber> = txn.read(&object.space, IMPORT_ROW);
     receipts.extend(taken.map(|taken| lapsed_receipt(taken.run)));
-    let mut cleared: Vec<_> = PORTABLE.into_iter().chain([ASKED]).map(Bytes::from_static).collect();
+    let mut patch = RowKind::dropping(is_only_imported).remove(IMPORT_ROW);
     let header = &mut object.header;
     for id in Vec::from_iter(header.keys.open_ids()) {
         header.keys.remove(id);
-        cleared.push(id.row(b""));
+        patch = patch.clear(id.row(b""));
     }
     (header.importing, header.unsent, header.awaited, header.next_task) = (false, 0, 0, None);
-    let patch = Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW);
     txn.write(&object.space, patch.with(RECEIPTS.into(), &receipts));
 }

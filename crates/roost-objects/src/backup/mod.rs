@@ -22,6 +22,7 @@ mod open_asks;
 mod orders;
 mod partial;
 mod reading;
+mod renumbering;
 mod replace;
 mod sighting;
 mod stamps;
@@ -44,10 +45,10 @@ pub use self::open_asks::OpenAsks;
 pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
 pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};
-pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
+pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_delay, is_timer};
 pub(crate) use self::replace::{
-    STEP_BYTES, charge_step, commit_converted_rows, discard_staged_rows, move_staged_rows, replace,
-    stage_patch, staged_run,
+    ReplacementOutcome, STEP_BYTES, charge_step, commit_converted_rows, discard_staged_rows,
+    move_staged_rows, replace, stage_patch, staged_run,
 };
 pub use self::sighting::{Departure, Sighting, spaces_about};
 pub use self::stamps::{
@@ -60,32 +61,20 @@ use crate::dedup::version_of_exported_key;
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::lives::first_life_row;
-use crate::rows::{
-    AWAITED, DATA_PREFIX, DELAY_ROW, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION,
-    LAST_WRITE_ROW, LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
-};
+use crate::rows::{AWAITED, FAILED_EFFECTS_ROW, KEY, OnImport, RowKind, TASK, UNSENT, fates_of};
 pub use crate::rows::{FileId, LogPoint, Shipping, StoreSites};
 
-/// The rows that mean the same in another cluster, apart from idempotency keys.
-pub const PORTABLE: [&[u8]; 11] = [
-    DATA_PREFIX,
-    TASK,
-    TIMER,
-    EFFECT,
-    FAILED_EFFECTS_ROW,
-    UNSENT,
-    AWAITED,
-    FAILED,
-    LAST_WRITE_ROW,
-    LIVES_ROW,
-    DELAY_ROW,
-];
+/// Of all the rows that an import brings.
+pub fn imported_prefixes() -> impl Iterator<Item = &'static [u8]> {
+    let kinds = RowKind::all_with(|it| !matches!(it.import, OnImport::Staged | OnImport::LeftOut));
+    kinds.map(RowKind::prefix)
+}
 
 /// A page stops with the row that reaches this.
 const PAGE_BYTES: usize = 256 << 10;
 
 fn is_portable(row: &[u8]) -> bool {
-    PORTABLE.iter().chain(&[KEY, KEY_GENERATION, REPLACEMENT]).any(|prefix| row.starts_with(prefix))
+    fates_of(row).is_some_and(|it| !matches!(it.import, OnImport::Derived | OnImport::LeftOut))
 }
 
 /// Whether the row of an exported page is an idempotency record.
@@ -97,11 +86,6 @@ pub fn is_key(row: &[u8]) -> bool {
 /// effects name no version, and only `roost inspect` reads them.
 pub fn is_left_from(version: Version, row: &[u8], value: &[u8]) -> bool {
     row == FAILED_EFFECTS_ROW || is_key(row) && version_of_exported_key(value) <= version
-}
-
-/// Whether the exported row says what its object is, and nothing of what it has yet to do.
-pub fn is_state(row: &[u8]) -> bool {
-    [DATA_PREFIX, KEY, LAST_WRITE_ROW, LIVES_ROW].iter().any(|prefix| row.starts_with(prefix))
 }
 
 /// Whether the row makes its object act without being called.

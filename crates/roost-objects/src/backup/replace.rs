@@ -3,22 +3,23 @@
 //! The old rows are first *staged* beside the object's own, a page at a time, while it goes on
 //! serving. If the pages stop coming, they are dropped and nothing has changed. One log entry then
 //! *commits*: it drops the present data and raises the version. From there the owner needs nobody
-//! else. It moves the staged rows into place, and calls and mail wait until it has. A small object
+//! else. It moves the staged rows into place, and calls and tasks wait until it has. A small object
 //! is in place within the committing entry.
 //!
 //! Only data, and timers if the operator says so, come from the backup. Its messages, replies and
 //! effects have been acted on since, so they would be acted on twice. Those that the live object
-//! has, and its idempotency keys, stay as they are.
+//! has, and its idempotency keys, stay as they are. `rows::kinds` has every kind of row.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_api::runtime::{Call, Failure, Rows, Stride, Timer};
+use roost_api::runtime::{Call, Failure, Rows, Stride};
 use roost_storage::Patch;
 use roost_storage::copier::row_cost;
 use roost_types::background::{Job, ROW_COST};
 use roost_types::codec;
+use roost_types::ids::Version;
 use roost_types::request::{PageNumber, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -26,11 +27,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::floor::MAX_RESTORED_VERSION;
 use super::import::{begin_life, is_well_formed, raise_restored_version};
+use super::renumbering::Renumbering;
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::lives::{self, Lives};
 use crate::rows::{
-    DATA_PREFIX, EFFECT, FileId, LIVES_ROW, Lineage, PatchExt, RECEIPTS, REPLACEMENT,
-    REPLACEMENT_ROW, RowsExt, TASK, TIMER, TaskId, UNSENT, decode, row,
+    DATA_PREFIX, DELAY_ROW, EFFECT, FileId, LIVES_ROW, Lineage, OnMigration, OnPutBack, PatchExt,
+    RECEIPTS, REPLACEMENT, REPLACEMENT_ROW, RowKind, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
+    decode_with_tail, fates_of, row,
 };
 use crate::tasks::{Task, Tasks, decode_task, failed_timer_in};
 use crate::txn::Txn;
@@ -45,6 +48,7 @@ const TIMERS_COMPARED: usize = 4096;
 pub(crate) const STEP_BYTES: usize = 64 << 10;
 const KIBIBYTE_COST: Duration = Duration::from_micros(2);
 
+/// Its row has a [`Renumbering`] as its tail, if the backup has timers.
 #[derive(Serialize, Deserialize)]
 enum ReplacementState {
     /// `lapse` is the task that drops the staged rows.
@@ -126,8 +130,21 @@ pub fn is_timer(row: &[u8], value: &[u8]) -> bool {
     row.starts_with(TIMER) || row.starts_with(TASK) && timer_in(value).is_some()
 }
 
+/// Whether the exported row says which timers are steps. An owner of release 0.5.0 stages none.
+pub fn is_delay(row: &[u8]) -> bool {
+    row == DELAY_ROW
+}
+
+pub(super) fn belongs_to_timers(row: &[u8], value: &[u8]) -> bool {
+    is_timer(row, value) || is_delay(row)
+}
+
 fn is_staged(row: &[u8], value: &[u8]) -> bool {
-    row.starts_with(DATA_PREFIX) || row == LIVES_ROW || is_timer(row, value)
+    fates_of(row).is_some_and(|it| match it.put_back {
+        OnPutBack::Replaced | OnPutBack::Merged => true,
+        OnPutBack::Timers => belongs_to_timers(row, value),
+        OnPutBack::Kept => false,
+    })
 }
 
 /// The name and the call, if the task is a timer.
@@ -142,24 +159,46 @@ fn timer_digest(id: TaskId, task: &[u8]) -> Option<u64> {
     Some(xxh3_64(&codec::encode(&(id.due, timer_in(task)?))))
 }
 
-/// Even a refusal may leave something to save.
+pub(crate) enum ReplacementOutcome {
+    /// Even a refusal may leave something to save.
+    Now(Result<(), Failure>, Option<Applied>),
+    /// The step's run has committed, at this version unless release 0.5.0 did that.
+    Earlier(Option<Version>),
+}
+
 pub(crate) fn replace(
     tasks: &mut Tasks<'_, '_>,
     object: &mut Object,
     step: &ReplacementStep,
-) -> (Result<(), Failure>, Option<Applied>) {
+) -> ReplacementOutcome {
     rise_to_floor(tasks.txn, object);
     let number = match step {
-        ReplacementStep::Check(terms) => return (check(tasks.txn, object, terms), None),
+        ReplacementStep::Check(terms) => {
+            return ReplacementOutcome::Now(check(tasks.txn, object, terms), None);
+        }
         ReplacementStep::Stage(number, _) | ReplacementStep::Commit(number, _) => *number,
     };
+    // A repeat of a run that has committed must not undo the writes that have followed it.
+    let receipts = receipts(tasks.txn, object);
+    if let Some(place) = receipts.iter().position(|&it| it == receipt(number)) {
+        let version = receipts[..place].last().map(|it| Version(it.0 ^ version_mask(number)));
+        return ReplacementOutcome::Earlier(version.filter(|&it| it <= object.header.version));
+    }
+    let (result, applied) = take_step(tasks, object, number, step);
+    ReplacementOutcome::Now(result, applied)
+}
+
+fn take_step(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    number: PageNumber,
+    step: &ReplacementStep,
+) -> (Result<(), Failure>, Option<Applied>) {
     let staged = staging(tasks.txn, object).map(|(last_page, _)| last_page);
     let is_staged_already =
         staged.is_some_and(|last| last.run == number.run && last.index >= number.index);
     let is_next = staged.map(PageNumber::next) == Some(number);
     match step {
-        // A repeat of a run that has committed must not undo the writes that have followed it.
-        _ if receipts(tasks.txn, object).contains(&receipt(number)) => (Ok(()), None),
         ReplacementStep::Stage(..) if is_staged_already => (Ok(()), None),
         ReplacementStep::Stage(_, rows) if is_next || number.index == 0 => {
             if !rows.iter().all(|(row, value)| is_well_formed(row, value) && is_staged(row, value))
@@ -188,6 +227,16 @@ pub(crate) fn replace(
 /// It is also what `Turn::restored_from` gives, which every restore must change.
 fn receipt(PageNumber { run, .. }: PageNumber) -> FileId {
     FileId(run)
+}
+
+/// The receipt before a run's own is its commit's version, so that it goes wherever they go. The mask makes it
+/// as random as any other, and any other too high for a version.
+fn version_mask(number: PageNumber) -> u64 {
+    xxh3_64(&codec::encode(&("version", number.run)))
+}
+
+fn renumbering(txn: &Txn<'_>, object: &Object) -> Option<Renumbering> {
+    decode_with_tail::<ReplacementState, _>(&txn.space(&object.space).get(REPLACEMENT_ROW)?).1
 }
 
 fn staging(txn: &Txn<'_>, object: &Object) -> Option<(PageNumber, TaskId)> {
@@ -255,7 +304,13 @@ pub(crate) fn stage_patch(
         tasks.unschedule(object, lapse);
     }
     let lapse = tasks.schedule_after(object, STAGING_LIFETIME, &Task::DropStagedRows, None);
-    let state = ReplacementState::Staging { last_page: page, lapse };
+    let timers = patch
+        .rows
+        .keys()
+        .filter_map(|it| it.strip_prefix(REPLACEMENT).filter(|it| it.starts_with(TASK)));
+    let serials = timers.map(|row| TaskId::of_row(row).serial);
+    let numbers = serials.fold(renumbering(tasks.txn, object), Renumbering::with);
+    let state = (ReplacementState::Staging { last_page: page, lapse }, numbers);
     tasks.txn.write(&object.space, patch.with(REPLACEMENT_ROW.into(), &state));
 }
 
@@ -272,9 +327,15 @@ fn commit(
     number: PageNumber,
     terms: &ReplacementTerms,
 ) -> Applied {
-    let mut patch = committing_patch(tasks, object);
     let mut receipts = receipts(tasks.txn, object);
-    receipts.push(receipt(number));
+    raise_restored_version(tasks.txn, object, terms.version);
+    receipts.extend([FileId(object.header.version.0 ^ version_mask(number)), receipt(number)]);
+
+    let numbers =
+        renumbering(tasks.txn, object).filter(|_| matches!(terms.timers, TimerChoice::Then));
+    let numbers = numbers.and_then(|it| it.reserve(&mut object.header));
+    let replaced = RowKind::dropping(|it| it.put_back == OnPutBack::Replaced);
+    let mut patch = committing_patch(tasks, object, replaced, numbers);
 
     // The data has forgotten what was done after the backup, both where that was taken and here.
     let (space, staged_lives) = (tasks.txn.space(&object.space), row(&[REPLACEMENT, LIVES_ROW]));
@@ -284,9 +345,13 @@ fn commit(
     lives.extend(lives_here);
 
     match terms.timers {
-        TimerChoice::Then => tasks.cancel_all_timers(object),
+        TimerChoice::Then => {
+            tasks.cancel_all_timers(object);
+            (patch, object.delay) = (patch.remove(DELAY_ROW), None);
+        }
         TimerChoice::Now | TimerChoice::Same(_) => {
-            patch.cleared.extend([TASK, TIMER].map(|prefix| row(&[REPLACEMENT, prefix])));
+            let kinds = RowKind::all_with(|it| it.put_back == OnPutBack::Timers);
+            patch.cleared.extend(kinds.map(|kind| row(&[REPLACEMENT, kind.prefix()])));
         }
     }
     let patch = (patch.remove(staged_lives).with(LIVES_ROW.into(), &lives))
@@ -296,7 +361,6 @@ fn commit(
     let was_empty = object.header.schema.replace(terms.schema).is_none();
     tasks.txn.cx.counters.writes += 1;
     tasks.txn.cx.counters.births += u64::from(was_empty);
-    raise_restored_version(tasks.txn, object, terms.version);
     object.on_write(object.time(tasks.txn.cx.now.wall));
     begin_life(tasks.txn, object);
     move_staged_rows(tasks, object);
@@ -305,7 +369,8 @@ fn commit(
 
 /// As [`commit`], for the rows of a migration. They are the same object's, in the same life.
 pub(crate) fn commit_converted_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
-    let patch = committing_patch(tasks, object);
+    let replaced = RowKind::dropping(|it| it.migration == OnMigration::Replaced);
+    let patch = committing_patch(tasks, object, replaced, None);
     tasks.txn.write(&object.space, patch);
     object.header.schema = object.code.schema();
     tasks.txn.cx.counters.writes += 1;
@@ -314,13 +379,17 @@ pub(crate) fn commit_converted_rows(tasks: &mut Tasks<'_, '_>, object: &mut Obje
     move_staged_rows(tasks, object);
 }
 
-fn committing_patch(tasks: &mut Tasks<'_, '_>, object: &mut Object) -> Patch {
+fn committing_patch(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    replaced: Patch,
+    numbers: Option<Renumbering>,
+) -> Patch {
     let (_, lapse) = staging(tasks.txn, object).expect("the commit follows a page");
     tasks.unschedule(object, lapse);
-    // The tasks sort first, and each is moved with its timer's name.
-    let moved_through = row(&[REPLACEMENT, TASK, &[u8::MAX; TaskId::ROW_BYTES]]);
-    Patch::clearing(DATA_PREFIX)
-        .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through })
+    // The tasks and the delay sort first. Each task is moved with its timer's name, and the delay after them all.
+    let moved_through = row(&[REPLACEMENT, DELAY_ROW]);
+    replaced.with(REPLACEMENT_ROW.into(), &(ReplacementState::Committed { moved_through }, numbers))
 }
 
 /// For a step that reads these rows, and writes them elsewhere.
@@ -339,36 +408,52 @@ pub(crate) fn move_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) -
     let Stride { rows, more_after } = space.page(REPLACEMENT, Some(&moved_through), STEP_BYTES);
     charge_step(tasks.txn, &rows);
 
-    let (count, mut patch) = (rows.len(), Patch::default());
+    let (count, mut patch, numbers) =
+        (rows.len(), Patch::default(), renumbering(tasks.txn, object));
     for (staged, value) in rows {
         let own = staged.slice(REPLACEMENT.len()..);
         patch = patch.remove(staged);
         if own.starts_with(DATA_PREFIX) {
             patch = patch.put(own, value);
         } else {
-            set_staged_timer(tasks, object, &space, decode(&value));
+            set_staged_timer(tasks, object, &space, decode(&value), numbers);
         }
     }
     object.header.importing = more_after.is_some();
+    if let (None, Some(numbers)) = (&more_after, numbers)
+        && let Some(delay) = space.read(&row(&[REPLACEMENT, DELAY_ROW]))
+    {
+        patch = patch.with(DELAY_ROW.into(), &numbers.of_delay(delay));
+    }
     tasks.txn.write(&object.space, patch);
     let progress = match more_after {
-        Some(moved_through) => Patch::default()
-            .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through }),
+        Some(moved_through) => Patch::default().with(
+            REPLACEMENT_ROW.into(),
+            &(ReplacementState::Committed { moved_through }, numbers),
+        ),
         None => Patch::clearing(REPLACEMENT).remove(REPLACEMENT_ROW),
     };
     tasks.txn.write(&object.space, progress);
-    // Failed work may succeed on this data, and is not in the index if the object has just moved.
+    // Failed work may succeed on this data.
     tasks.adopt_failed_work(object);
     count
 }
 
 /// The timer keeps its lineage. So if it has rung since the backup, its effects run again under the
 /// keys that they had.
-fn set_staged_timer(tasks: &mut Tasks<'_, '_>, object: &mut Object, space: &impl Rows, id: TaskId) {
+fn set_staged_timer(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    space: &impl Rows,
+    id: TaskId,
+    numbers: Option<Renumbering>,
+) {
     let Some(task) = space.get(&row(&[REPLACEMENT, &id.row()])) else { return };
     let (name, call) = timer_in(&task).expect("no other task is staged");
     let ((_, lineage), _) = decode_task(&task);
     let lineage = lineage.unwrap_or_else(|| Lineage::from_name(&(&object.key, id)));
-    let time = object.time(tasks.txn.cx.now.wall);
-    tasks.set_timer(object, name, Some((Timer { at: id.due, call }, lineage)), time);
+    let serial = numbers.and_then(|it| it.of_timer(id.serial));
+    let id = TaskId { serial: serial.unwrap_or_else(|| object.header.next_serial()), ..id };
+    tasks.set_timer(object, name.clone(), None);
+    tasks.insert_task(object, id, &Task::first_try(Some(name), call), Some(lineage));
 }

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use super::{is_state, is_timer};
+use super::replace::belongs_to_timers;
+use crate::rows::{OnImport, fates_of};
 use crate::tasks::{FailedCounts, failed_timer_in};
 
 /// It takes each object's rows in turn.
@@ -23,7 +24,11 @@ impl WorkFilter {
             self.failed_timers.add(failed.history.cause);
             return true;
         }
-        is_state(row) || self.keeps_timers && is_timer(row, value)
+        fates_of(row).is_some_and(|it| match it.import {
+            OnImport::State | OnImport::Keys => true,
+            OnImport::Timers => self.keeps_timers && belongs_to_timers(row, value),
+            OnImport::Work | OnImport::Derived | OnImport::Staged | OnImport::LeftOut => false,
+        })
     }
 
     /// Returns any row to add to the object's last page.

@@ -20,6 +20,7 @@ use crate::object::{Life, Object, disarm, receipts};
 use crate::placement::{Evidence, Hysteresis};
 use crate::rows::{
     Floor, HEADER_ROW, Header, HeaderRow, LAST_WRITE_ROW, PAST_MOVES_ROW, PatchExt, RowsExt,
+    is_copied_by_move,
 };
 
 /// For this long, a gateway with a stale cache is forwarded without a trip to the registrar.
@@ -138,7 +139,7 @@ impl Migrations<'_, '_> {
     }
 
     fn depart_whole(&mut self, object: &mut Object, to: Destination, mut chunk: MigrationChunk) {
-        chunk.patch.rows.remove(HEADER_ROW);
+        chunk.patch.rows.retain(|row, _| is_copied_by_move(row));
         self.depart(object, to, None, chunk);
     }
 

@@ -13,7 +13,7 @@ use super::bookmark::ResumePoint;
 use super::pages::Pages;
 use crate::dedup::Attempts;
 use crate::messages::MigrationChunk;
-use crate::rows::HEADER_ROW;
+use crate::rows::is_copied_by_move;
 use crate::txn::ChangeBuffer;
 
 /// So little is not worth another round.
@@ -146,7 +146,7 @@ impl ChunkReader {
     /// Returns the page's cost.
     fn add_page(&mut self, chunk: &mut MigrationChunk, page: Page) -> usize {
         self.row_count += page.rows.len() as u32;
-        let copied = page.rows.into_iter().filter(|(row, _)| row != HEADER_ROW);
+        let copied = page.rows.into_iter().filter(|(row, _)| is_copied_by_move(row));
         chunk.patch.rows.extend(copied.map(|(row, value)| (row, Some(value))));
         self.phase =
             page.next.map_or(Phase::Attempts { after: None }, |start| Phase::Rows { start });

@@ -1,6 +1,6 @@
 //! What a leader knows of the objects whose schema migration is long, or has failed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -68,6 +68,8 @@ pub struct Conversions {
     pub waiting: VecDeque<ObjectKey>,
     /// Of the first few. A failure stays after its instance has been dropped.
     reports: BTreeMap<ObjectKey, ConversionProgress>,
+    /// Each tenant and class with a migration that has failed since the last deploy.
+    failing_classes: BTreeSet<(String, String)>,
 }
 
 impl Conversions {
@@ -82,6 +84,12 @@ impl Conversions {
     /// New code may mend what has failed.
     pub fn on_deploy(&mut self) {
         self.reports.retain(|_, it| !matches!(it, ConversionProgress::Failed(_)));
+        self.failing_classes.clear();
+    }
+
+    /// As far as this leader has seen. Instances come and go, so it goes by the class.
+    pub fn would_fail(&self, object: &Object) -> bool {
+        object.has_older_schema() && self.failing_classes.contains(&class_of(object))
     }
 
     /// Drops a conversion that is over, or is not of the object's present data and code.
@@ -99,11 +107,12 @@ impl Conversions {
         let is_old = object.life == Life::Here && object.has_older_schema();
         match object.conversion.as_ref().map(|it| it.progress()) {
             Some(progress) => {
-                // What needs an operator is shown first.
-                if matches!(progress, ConversionProgress::Failed(_))
-                    && self.reports.len() == MAX_REPORTS
-                {
-                    self.reports.retain(|_, it| *it != ConversionProgress::Waiting);
+                if matches!(progress, ConversionProgress::Failed(_)) {
+                    self.failing_classes.insert(class_of(object));
+                    // What needs an operator is shown first.
+                    if self.reports.len() == MAX_REPORTS {
+                        self.reports.retain(|_, it| *it != ConversionProgress::Waiting);
+                    }
                 }
                 if self.reports.len() < MAX_REPORTS || self.reports.contains_key(&object.key) {
                     self.reports.insert(object.key.clone(), progress);
@@ -120,6 +129,10 @@ impl Conversions {
             progress: progress.clone(),
         })
     }
+}
+
+fn class_of(object: &Object) -> (String, String) {
+    (object.key.tenant().to_owned(), object.key.class().to_owned())
 }
 
 impl Conversion {

@@ -16,6 +16,7 @@ mod mail_queue;
 mod precedence;
 mod rate;
 mod receipts;
+mod refused_writes;
 mod reservation;
 mod run_queue;
 mod save;
@@ -255,6 +256,7 @@ impl Object {
     pub fn on_write(&mut self, time: Timestamp) {
         self.renew(time);
         self.last_write.span = self.rollout.record(self.expire_after);
+        self.last_write.refused_since = None;
     }
 
     /// Its expiry stays as it was. In a class with no span its last write is not loaded, and a new one
@@ -305,7 +307,9 @@ impl Object {
 
     /// Whether its last write must be kept on record.
     pub fn may_expire(&self) -> bool {
-        self.header.schema.is_some() && self.expire_after.or(self.last_write.span).is_some()
+        let LastWrite { span, refused_since, .. } = self.last_write;
+        self.header.schema.is_some()
+            && (self.expire_after.or(span).is_some() || refused_since.is_some())
     }
 
     pub fn expires_at(&self) -> Option<Timestamp> {

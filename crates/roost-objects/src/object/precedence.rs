@@ -1,8 +1,8 @@
 //! Which of an object's tasks run before the message or callback that is first in its queue.
 //!
-//! Every due timer does, but for those that were set for later while it waited: they could follow each
-//! other without end, so they go ahead of the next one. This is only an index, and a new instance
-//! finds the timers again.
+//! Every due timer does. But timers could follow each other without end, so two kinds that are set while it
+//! waits go ahead of the next one: a tick whose last turn did nothing but set it, and all that follow
+//! a great many others. This is only an index, and a new instance finds the timers again.
 
 use std::collections::BTreeSet;
 
@@ -21,15 +21,15 @@ struct HeldTask {
     task: TaskId,
     /// The object's last serial as the wait began.
     serial: u64,
-    /// How many timers have been set for now since.
-    steps: u32,
+    /// How many more timers that have been set since may go first.
+    steps_left: u32,
 }
 
 impl Precedence {
     /// `task` is first in the queue, and `serial` is the last that its object has given out.
-    pub fn begin_wait(&mut self, task: TaskId, serial: u64) {
+    pub fn begin_wait(&mut self, task: TaskId, serial: u64, most_steps: u32) {
         if self.wait.as_ref().is_none_or(|wait| wait.task != task) {
-            self.wait = Some(HeldTask { task, serial, steps: 0 });
+            self.wait = Some(HeldTask { task, serial, steps_left: most_steps });
             self.ahead.extend(std::mem::take(&mut self.ahead_of_next));
         }
     }
@@ -69,19 +69,22 @@ impl Precedence {
     }
 
     fn add_timer(&mut self, id: TaskId) {
-        if self.wait.as_ref().is_some_and(|wait| id.serial <= wait.serial) {
-            self.ahead.insert(id);
-        } else if !self.ahead.contains(&id) {
-            self.ahead_of_next.insert(id);
+        if self.ahead.contains(&id) || self.ahead_of_next.contains(&id) {
+            return;
         }
+        let goes_first = self.wait.as_mut().is_some_and(|wait| {
+            let is_step = id.serial > wait.serial && wait.steps_left > 0;
+            wait.steps_left -= u32::from(is_step);
+            is_step || id.serial <= wait.serial
+        });
+        if goes_first { &mut self.ahead } else { &mut self.ahead_of_next }.insert(id);
     }
 
-    /// A turn has set this timer for now. It goes first, unless `most` such have in this wait.
-    pub fn on_step(&mut self, id: TaskId, most: u32) {
-        if let Some(wait) = self.wait.as_mut().filter(|wait| wait.steps < most) {
-            wait.steps += 1;
-            self.ahead_of_next.remove(&id);
-            self.ahead.insert(id);
+    /// A timer's turn has done nothing but set it again for later.
+    pub fn on_idle_tick(&mut self, id: TaskId) {
+        if self.wait.is_some() {
+            self.ahead.remove(&id);
+            self.ahead_of_next.insert(id);
         }
     }
 

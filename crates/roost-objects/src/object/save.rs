@@ -12,7 +12,7 @@ use super::receipts::inherit_receipts;
 use super::reservation::end_reservation;
 use super::{Life, Object};
 use crate::rows::{
-    DATA_PREFIX, HEADER_ROW, LAST_WRITE_ROW, PromiseId, RESERVATION_ROW, slot_space,
+    CallbackMark, DATA_PREFIX, HEADER_ROW, LAST_WRITE_ROW, PromiseId, RESERVATION_ROW, slot_space,
 };
 use crate::txn::{RowWriter, Txn};
 
@@ -26,6 +26,8 @@ pub struct Applied {
     pub filled: bool,
     /// Names the callback that is to answer the turn's caller.
     pub promise: Option<PromiseId>,
+    /// Of that callback, if the turn was a task's.
+    pub answerer: Option<CallbackMark>,
 }
 
 impl Applied {

@@ -88,6 +88,11 @@ impl Header {
         self.importing && self.schema.is_some()
     }
 
+    /// Unlike an object that is being replaced, it has only some of its tasks, and may yet lose those.
+    pub(crate) fn is_partly_imported(&self) -> bool {
+        self.importing && self.schema.is_none()
+    }
+
     pub(crate) fn row(&self) -> HeaderRow<&Self> {
         if self.convergence == Convergence::default() {
             HeaderRow::Here(self)

@@ -13,7 +13,7 @@ use roost_types::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-// An object's space is named by its key. These are its rows, by prefix.
+// An object's space is named by its key. These are its rows, by prefix. Each has a line in `kinds`.
 
 /// The tenant's own rows.
 pub const DATA_PREFIX: &[u8] = b"d";
@@ -45,7 +45,7 @@ pub const UNSENT: &[u8] = b"m";
 /// Receiver: messages to it are under way.
 pub const AWAITED: &[u8] = b"w";
 
-/// A callback's lineage: whom it is to answer. These are among the [`AWAITED`] rows and are counted
+/// A callback's lineage, and a number if another has that too: whom it is to answer. These are among the [`AWAITED`] rows and are counted
 /// with them, so they too keep an empty object from retiring. From disk format 5 on.
 pub const PROMISE: &[u8] = b"w?";
 
@@ -91,8 +91,7 @@ pub const LAST_WRITE_ROW: &[u8] = b"u";
 /// The names of an imported object's last few lives: see `lives`.
 pub const LIVES_ROW: &[u8] = b"n";
 
-/// Receiver, a zero and the name of a reply's lineage: an ask that has yet to be answered. Earlier
-/// releases carry it along unread.
+/// Receiver, a zero and the name of a reply's lineage: the asks that have yet to give that reply.
 pub const ASKED: &[u8] = b"b";
 
 /// The last turns that may have set timers late: see `steps`. From disk format 7 on.
@@ -127,7 +126,7 @@ pub static CONFINEMENTS: Space = space(b"F");
 /// The empty key: how many slots have come and gone.
 pub static SLOT_TRAFFIC: Space = space(b"G");
 
-/// Object key, a zero and a random name: mail that waits for its import to end.
+/// Object key, a zero, its time of arrival and a random name: mail that waits for its import to end.
 pub static HELD_MAIL: Space = space(b"H");
 
 /// In [`HELD_MAIL`], followed by an object key, a zero and a mark: mail that waits until a shard has
@@ -231,6 +230,16 @@ pub fn number(bytes: &[u8]) -> u64 {
 /// Rows are checksummed on every path, so only our own bug can make one undecodable.
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     codec::decode(value).expect("a row holds what its key says")
+}
+
+/// A value may be followed by a *tail* that a later release has added. Earlier ones read the row without it,
+/// and drop it if they write the row again.
+pub fn decode_with_tail<T, Tail>(value: &[u8]) -> (T, Tail)
+where
+    T: DeserializeOwned,
+    Tail: DeserializeOwned + Default,
+{
+    codec::decode(value).unwrap_or_else(|_| (decode(value), Tail::default()))
 }
 
 const MAX_ROWS_PER_SCAN: usize = 256;

@@ -7,6 +7,7 @@ mod floor;
 mod generations;
 mod header;
 mod inherited;
+mod kinds;
 mod last_write;
 mod layout;
 mod lineage;
@@ -27,19 +28,23 @@ pub use self::floor::{Floor, SlotState, UnusedSlots, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
 pub use self::inherited::{InheritedRows, PAGE_GAP, ROWS_PER_PAGE};
+pub use self::kinds::{
+    Fates, OnDelete, OnImport, OnMigration, OnPutBack, RowKind, fates_of, is_copied_by_move,
+};
 pub use self::last_write::{LastWrite, LastWriteRow};
 pub use self::layout::{
     ALARMS, ASKED, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS,
     CONVERSION_ROW, CUTS, DATA_PREFIX, DELAY_ROW, DEPARTURE_NOTES, DEPLOYS, EFFECT, FAILED,
-    FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY, KEY_GENERATION,
-    LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LINGERING, LIVES_ROW, NEWBORNS, OLD_ASKS_FOUND,
-    OLD_THROUGH, OLD_TIMERS_SWEPT, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PROMISE, PatchExt,
-    RECEIPTS, REFUSED_ARRIVALS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt,
-    SHIPPING, SLOT_TRAFFIC, STAGED_DATA, STAGING_ROW, STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED,
-    UNSENT, UNUSED_SLOTS, VERSION_FLOOR, all_under, decode, number, row, slot_of_space, slot_space,
+    FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY, LAST_ALARM_SET,
+    LAST_WRITE_ROW, LIFESPANS, LINGERING, LIVES_ROW, NEWBORNS, OLD_ASKS_FOUND, OLD_THROUGH,
+    OLD_TIMERS_SWEPT, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PROMISE, PatchExt, RECEIPTS,
+    REFUSED_ARRIVALS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SHIPPING,
+    SLOT_TRAFFIC, STAGED_DATA, STAGING_ROW, STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT,
+    UNUSED_SLOTS, VERSION_FLOOR, all_under, decode, decode_with_tail, number, row, slot_of_space,
+    slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
-pub use self::promise::{AnswerPromise, PromiseId};
+pub use self::promise::{AnswerPromise, CallbackMark, PromiseId, PromiseNotes};
 pub use self::run_rows::SharedRunRows;
 pub use self::shipping::{LogPoint, Shipping, StoreSites};
 

@@ -1,9 +1,11 @@
 //! An object's record of the asks that have yet to be answered, for which its deadlines wait.
 //!
-//! Each has a row, named by its receiver and by the lineage that its reply will have. Release 0.4.0
-//! neither wrote nor removed such rows. So mail that it sent counts as an ask until it is acknowledged,
-//! and a row that it may have left behind is *unsure*. That counts until its receiver says that it owes
-//! nothing, and receivers tell of the asks that have no row (`old_asks`).
+//! Each has a row, named by its receiver and by the lineage that its reply will have. A timer that is put
+//! back asks again under its lineage, so the row counts such *twins*.
+//!
+//! Release 0.4.0 neither wrote nor removed such rows. So mail that it sent counts as an ask until it is
+//! acknowledged, and a row that it may have left behind is *unsure*. That counts until its receiver says
+//! that it owes nothing, and receivers tell of the asks that have no row (`old_asks`).
 
 use bytes::Bytes;
 use roost_api::failed::NEVER;
@@ -23,7 +25,7 @@ use crate::messages::{MailContents, MailItem};
 use crate::object::Object;
 use crate::rows::{
     ASKED, AWAITED, AnswerPromise, Lineage, LineageStep, PROMISE, PatchExt, RowsExt, TASK, UNSENT,
-    all_under, decode, row,
+    all_under, decode, decode_with_tail, row,
 };
 
 /// An object that awaits more receivers than this waits until there are fewer.
@@ -33,7 +35,7 @@ fn asked_prefix(receiver: &ObjectKey) -> Bytes {
     row(&[ASKED, receiver.as_bytes(), &[0]])
 }
 
-/// Its value is [`NEVER`], or else the ask is unsure.
+/// Its value is [`NEVER`], or else the ask is unsure. Its tail is how many more asks share it.
 pub fn asked_row(receiver: &ObjectKey, reply: Lineage) -> Bytes {
     row(&[&asked_prefix(receiver), &reply.name()])
 }
@@ -82,20 +84,40 @@ impl Tasks<'_, '_> {
         if Bug::AsksOf0_4.is_planted() { Bytes::new() } else { Bytes::from_static(&[1]) }
     }
 
-    pub(super) fn record_if_ask(&mut self, object: &Object, to: &ObjectKey, item: &MailItem) {
+    /// Unless the item `is_new`, it may have been recorded already.
+    pub(super) fn record_if_ask(
+        &mut self,
+        object: &Object,
+        to: &ObjectKey,
+        item: &MailItem,
+        is_new: bool,
+    ) {
         let Some(reply) = item.lineage_of_reply_to_it() else { return };
+        let row = asked_row(to, reply);
+        let twins =
+            self.twins_of_ask(object, &row).map_or(0, |it| it.saturating_add(is_new.into()));
         // Release 0.5.0 wrote an unsure row for as long as it ran beside 0.4.0.
         let until = if Bug::KeptAsks.is_planted() { Timestamp::default() } else { NEVER };
         if !Bug::ForgottenAsks.is_planted() && !Bug::AsksOf0_4.is_planted() {
-            self.txn.put(&object.space, asked_row(to, reply), &until);
+            self.txn.put(&object.space, row, &(until, twins));
         }
     }
 
     /// The reply's callback is in the task queue from now on.
     pub(super) fn on_answered(&mut self, object: &Object, by: &ObjectKey, reply: Lineage) {
-        if !Bug::KeptAsks.is_planted() {
-            self.txn.remove(&object.space, asked_row(by, reply));
+        let row = asked_row(by, reply);
+        match self.twins_of_ask(object, &row) {
+            _ if Bug::KeptAsks.is_planted() => {}
+            Some(twins @ 1..) => _ = self.txn.put(&object.space, row, &(NEVER, twins - 1)),
+            _ => _ = self.txn.remove(&object.space, row),
         }
+    }
+
+    /// `None` unless the row is of a sure ask.
+    fn twins_of_ask(&self, object: &Object, row: &[u8]) -> Option<u32> {
+        let (until, twins): (Timestamp, _) =
+            decode_with_tail(&self.txn.space(&object.space).get(row)?);
+        (until == NEVER).then_some(twins)
     }
 
     /// A reply may have passed this news, so the asks are unsure.

@@ -5,7 +5,6 @@
 //! work, which runs only if an operator retries it, and holds up no other message.
 
 use bytes::Bytes;
-use roost_api::failed::{Cause, History, Kind, NEVER};
 use roost_api::limits::RESTORE_GAP;
 use roost_api::runtime::Failure;
 use roost_types::codec;
@@ -55,18 +54,6 @@ impl Tasks<'_, '_> {
         task: &Task,
         lineage: Option<Lineage>,
     ) {
-        let (kind, cause, call, from) = match task {
-            Task::Message { from, message } => {
-                (Kind::Message, Cause::Errored, &message.call, Some(from.clone()))
-            }
-            Task::Own { call, .. } => (Kind::Callback, Cause::Exhausted, call, None),
-            _ => unreachable!("mail brings only messages and replies"),
-        };
-        let now = object.time(self.txn.cx.now.wall);
-        let history =
-            History { cause, ..History::after(None, &Failure::refused("doubtful", WHY), now) };
-        let (name, task) = (call.method.clone(), self.schedule(object, NEVER, task, lineage));
-        let work = FailedWork { kind, name, from, not_before: now, task, history };
-        self.keep_failed(object, task.serial, &work);
+        self.set_aside(object, task, lineage, &Failure::refused("doubtful", WHY));
     }
 }

@@ -175,7 +175,7 @@ impl Tasks<'_, '_> {
 
     /// The object's rows have come from another shard, or from a backup.
     pub fn adopt_failed_work(&mut self, object: &mut Object) {
-        if !object.header.importing
+        if !object.header.is_partly_imported()
             && let Some(counts) = self.txn.read(&object.space, COUNTS_ROW)
         {
             self.index_failed(&object.key, counts);

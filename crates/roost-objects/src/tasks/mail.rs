@@ -8,6 +8,7 @@ use bytes::Bytes;
 use roost_api::runtime::{Call, Failure, Message};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
+use roost_types::time::Timestamp;
 
 use super::Tasks;
 use super::queue::Task;
@@ -59,7 +60,7 @@ impl Tasks<'_, '_> {
     }
 
     fn send_item(&mut self, object: &mut Object, to: &ObjectKey, item: MailItem) {
-        self.record_if_ask(object, to, &item);
+        self.record_if_ask(object, to, &item, true);
         if self.awaits(object, to) {
             let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
             object.header.unsent += 1;
@@ -93,7 +94,7 @@ impl Tasks<'_, '_> {
             object.header.unsent -= rows.len() as u32;
             let items: Vec<_> = rows.iter().map(|(_, item)| decode(item)).collect();
             if self.may_have_unrecorded_asks(object, to) {
-                items.iter().for_each(|item| self.record_if_ask(object, to, item));
+                items.iter().for_each(|item| self.record_if_ask(object, to, item, false));
             }
             self.dispatch(to, MailContents::Batch(self.sender(object), items));
             patch.rows.extend(rows.into_iter().map(|(row, _)| (row, None)));
@@ -119,10 +120,16 @@ impl Tasks<'_, '_> {
         self.post(Mail { to: to.clone(), contents });
     }
 
-    pub fn open_mail(&mut self, object: &mut Object, contents: MailContents) {
+    /// It `came` just now, unless it has been held.
+    pub fn open_mail(
+        &mut self,
+        object: &mut Object,
+        contents: MailContents,
+        came: Option<Timestamp>,
+    ) {
         match contents {
             MailContents::Batch(sender, items) => {
-                self.receive_items(object, &sender, items);
+                self.receive_items(object, &sender, items, came);
                 self.schedule_now(object, &Task::Acknowledge { to: sender.object }, None);
                 self.save(object, Patch::default());
             }
@@ -132,7 +139,7 @@ impl Tasks<'_, '_> {
             }
             MailContents::HeldUp(sender) => self.on_held_up(object, &sender.object),
             MailContents::Replies(sender, replies) => {
-                self.receive_items(object, &sender, replies);
+                self.receive_items(object, &sender, replies, came);
                 self.dispatch(&sender.object, MailContents::RepliesReceived(self.sender(object)));
                 self.save(object, Patch::default());
             }
@@ -151,7 +158,13 @@ impl Tasks<'_, '_> {
         }
     }
 
-    fn receive_items(&mut self, object: &mut Object, sender: &MailSender, items: Vec<MailItem>) {
+    fn receive_items(
+        &mut self,
+        object: &mut Object,
+        sender: &MailSender,
+        items: Vec<MailItem>,
+        came: Option<Timestamp>,
+    ) {
         self.state.addressing.learn(&sender.object, sender.shard);
         for item in items {
             let is_doubtful = self.take_doubt(object, &sender.object, &item);
@@ -170,6 +183,8 @@ impl Tasks<'_, '_> {
             };
             if is_doubtful {
                 self.keep_doubtful(object, &task, lineage);
+            } else if let Some(came) = came {
+                object.awaited_task = Some(self.schedule(object, came, &task, lineage));
             } else {
                 self.schedule_now(object, &task, lineage);
             }

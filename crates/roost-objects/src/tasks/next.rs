@@ -52,7 +52,7 @@ impl Tasks<'_, '_> {
             return Some(first);
         }
         let wall = self.txn.cx.now.wall;
-        object.precedence.begin_wait(first.0, object.header.serial);
+        object.precedence.begin_wait(first.0, object.header.serial, self.txn.cx.longest_chain);
         if !self.search_due_timers(object, object.time(wall)) {
             return None;
         }

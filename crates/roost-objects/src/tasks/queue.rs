@@ -18,8 +18,8 @@ use super::cancelled::SWEEP;
 use super::failed::FailedWork;
 use crate::object::{Object, Precedence};
 use crate::rows::{
-    AnswerPromise, Lineage, PatchExt, PromiseId, REPLACEMENT, REPLACEMENT_ROW, RowsExt, TASK,
-    TIMER, TaskId, decode, row,
+    AnswerPromise, Lineage, PatchExt, PromiseId, PromiseNotes, REPLACEMENT, REPLACEMENT_ROW,
+    RowsExt, TASK, TIMER, TaskId, decode, decode_with_tail, row,
 };
 
 /// A task that runs this late may have been brought on by clocks that jumped.
@@ -76,7 +76,7 @@ impl Task {
         matches!(self, Self::Message { .. } | Self::Own { timer: None, .. })
     }
 
-    fn first_try(timer: Option<String>, call: Call) -> Self {
+    pub fn first_try(timer: Option<String>, call: Call) -> Self {
         Self::Own { timer, call, failures: 0, last_failure: None }
     }
 }
@@ -112,7 +112,7 @@ impl Tasks<'_, '_> {
         id
     }
 
-    pub(super) fn insert_task(
+    pub fn insert_task(
         &mut self,
         object: &mut Object,
         id: TaskId,
@@ -207,23 +207,19 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// Replaces or cancels the timer of that name, for a turn at `time`.
+    /// Replaces or cancels the timer of that name.
     pub fn set_timer(
         &mut self,
         object: &mut Object,
         name: String,
         timer: Option<(Timer, Lineage)>,
-        time: Timestamp,
     ) {
         if let Some(id) = self.txn.read(&object.space, &timer_row(&name)) {
             self.txn.write(&object.space, Patch::default().remove(timer_row(&name)));
             self.unschedule(object, id);
         }
         if let Some((Timer { at, call }, lineage)) = timer {
-            let id = self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
-            if at <= time {
-                object.precedence.on_step(id, self.txn.cx.longest_chain);
-            }
+            self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
         }
     }
 
@@ -375,9 +371,9 @@ impl Tasks<'_, '_> {
             }
             // The turn that made the promise stands, so this is no refusal. A client learns that from
             // its next try.
-            Task::Own { timer: None, .. } => {
-                let promise = self.take_promise(object, PromiseId::of_callback(lineage));
-                if let Some(AnswerPromise::Reply { to, callback, lineage }) = promise {
+            Task::Own { timer: None, call, .. } => {
+                let promise = self.take_promise(object, PromiseId::of_callback(lineage), &call);
+                if let Some((AnswerPromise::Reply { to, callback, lineage }, _)) = promise {
                     let call = callback.call(Err(&Failure::callback_dropped()));
                     self.send_reply(object, &to, call, lineage);
                 }
@@ -386,11 +382,21 @@ impl Tasks<'_, '_> {
         }
     }
 
-    pub fn take_promise(&mut self, object: &mut Object, id: PromiseId) -> Option<AnswerPromise> {
+    /// The one that this call of a callback is to keep, if there is any.
+    pub fn take_promise(
+        &mut self,
+        object: &mut Object,
+        id: PromiseId,
+        call: &Call,
+    ) -> Option<(AnswerPromise, PromiseNotes)> {
         let awaited = object.header.awaited.checked_sub(1)?;
-        let promise = self.txn.read(&object.space, &id.row())?;
+        let rows = self.txn.space(&object.space).under(&id.row(), None, usize::MAX);
+        let promises =
+            rows.into_iter().map(|(row, it)| (row, decode_with_tail::<_, PromiseNotes>(&it)));
+        let (row, promise) = promises
+            .min_by_key(|(_, (_, notes))| !notes.answerer.is_none_or(|it| it.is_of(call)))?;
         object.header.awaited = awaited;
-        self.txn.remove(&object.space, id.row());
+        self.txn.remove(&object.space, row);
         Some(promise)
     }
 }

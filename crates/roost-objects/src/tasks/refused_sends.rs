@@ -3,8 +3,8 @@
 //! It is listed as failed work until an operator retries or discards it, whatever becomes of its object.
 //! In every other way the object behaves as if it had ended.
 
-use roost_api::failed::{Cause, NEVER};
-use roost_api::runtime::Failure;
+use roost_api::failed::{Cause, History, Kind, NEVER};
+use roost_api::runtime::{Call, Failure, Message};
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
@@ -12,7 +12,7 @@ use super::backlog::BACKLOG_FOR_REQUESTS;
 use super::failed::FailedWork;
 use super::queue::Task;
 use crate::object::Object;
-use crate::rows::TaskId;
+use crate::rows::{Lineage, LineageStep, TaskId};
 
 /// Well short of the backlog at which the receiver's own requests would be refused.
 pub const MAX_REFUSED_SENDS: u64 = BACKLOG_FOR_REQUESTS / 2;
@@ -34,6 +34,42 @@ impl FailedWork {
 }
 
 impl Tasks<'_, '_> {
+    /// The callback with this lineage has refused a `send` or a timer that left its answer to it.
+    pub fn keep_send_refused_later(
+        &mut self,
+        object: &mut Object,
+        (from, call): (ObjectKey, Call),
+        callback: Lineage,
+        refusal: &Failure,
+    ) {
+        let message = Message { to: object.key.address(), call, reply: None };
+        // Its effects have run and been taken back, so those of a retry need other keys.
+        let lineage = callback.then(LineageStep::Repeat(0));
+        self.set_aside(object, &Task::Message { from, message }, Some(lineage), refusal);
+    }
+
+    /// Lists a message or a callback as failed work, which runs only if an operator retries it.
+    pub(super) fn set_aside(
+        &mut self,
+        object: &mut Object,
+        task: &Task,
+        lineage: Option<Lineage>,
+        why: &Failure,
+    ) {
+        let (kind, cause, call, from) = match task {
+            Task::Message { from, message } => {
+                (Kind::Message, Cause::Errored, &message.call, Some(from.clone()))
+            }
+            Task::Own { call, .. } => (Kind::Callback, Cause::Exhausted, call, None),
+            _ => unreachable!("only messages and callbacks are set aside"),
+        };
+        let now = object.time(self.txn.cx.now.wall);
+        let history = History { cause, errors: 1, ..History::after(None, why, now) };
+        let (name, task) = (call.method.clone(), self.schedule(object, NEVER, task, lineage));
+        let work = FailedWork { kind, name, from, not_before: now, task, history };
+        self.keep_failed(object, task.serial, &work);
+    }
+
     /// A refusal that there is no room for becomes a failure that holds its sender up.
     pub(super) fn unless_refusals_are_full(
         &self,

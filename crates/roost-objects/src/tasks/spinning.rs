@@ -21,6 +21,8 @@ pub struct ChainStep {
     /// How many turns their chain has had.
     length: u32,
     is_idle: bool,
+    /// The timer, if the turn is idle and sets it for later.
+    tick: Option<String>,
 }
 
 impl Task {
@@ -56,13 +58,17 @@ impl Tasks<'_, '_> {
         // One that waits between its turns is watching the time, and may yet act.
         let for_now =
             changes.timers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.at <= time));
-        let names = for_now.map(|(name, _)| name.clone()).collect();
-        ChainStep { names, length, is_idle }
+        let names = Vec::from_iter(for_now.map(|(name, _)| name.clone()));
+        let tick = changes.timers.keys().next().filter(|_| is_idle && names.is_empty()).cloned();
+        ChainStep { names, length, is_idle, tick }
     }
 
     /// The step's turn has been applied.
     pub fn follow_chain(&self, object: &mut Object, step: ChainStep) {
-        let ChainStep { names, length, is_idle } = step;
+        let ChainStep { names, length, is_idle, tick } = step;
+        if let Some(next) = tick.and_then(|name| self.txn.read(&object.space, &timer_row(&name))) {
+            object.precedence.on_idle_tick(next);
+        }
         let timers = names.iter().filter_map(|name| self.txn.read(&object.space, &timer_row(name)));
         timers.for_each(|next| object.chains.follow(next, length, is_idle));
     }

@@ -1,12 +1,13 @@
-//! The work that a deadline waits for.
+//! The work that a deadline waits for, and the part of it that a `DELETE` does too.
 //!
 //! That is every callback that the object is owed, each timer or callback that has failed, and each
 //! message that came before the deadline. For a limited time it is also the `steps` that follow those.
 //! Only asks need rows of their own. The rest is read from the task queue, whichever release wrote it.
 
-use roost_api::failed::{Cause, NEVER};
+use roost_api::failed::{Cause, Kind, NEVER};
 use roost_types::bugs::Bug;
 use roost_types::ids::ObjectKey;
+use roost_types::request::Problem;
 
 use super::Tasks;
 use super::queue::{Task, decode_task};
@@ -16,6 +17,9 @@ use crate::rows::{RowsExt, TASK, TaskId};
 
 /// In one step, so that a long queue holds up no other object.
 const TASKS_SEARCHED_AT_ONCE: usize = 128;
+
+/// An object with more failed work than this, some of which may be untried, cannot be deleted until it has less.
+const FAILED_WORK_SEARCHED: usize = 4096;
 
 pub enum Unfinished {
     Task(TaskId),
@@ -133,6 +137,28 @@ impl Tasks<'_, '_> {
             }
             _ => false,
         }
+    }
+
+    /// What holds up a timer, a message or a callback whose handler has had no chance to run, if there is one.
+    pub fn obstacle_to_untried_work(&self, object: &Object) -> Option<Problem> {
+        let counts = self.failed_counts(&object.key);
+        if counts.of(Cause::Unsupported) + counts.of(Cause::Crashed) == 0 {
+            return None;
+        }
+        let records = self.failed_after(object, 0, FAILED_WORK_SEARCHED);
+        let is_live = |id| {
+            self.task(object, id).is_some_and(|(task, _)| !self.is_cancelled(object, id, &task))
+        };
+        let found = records.iter().find_map(|(_, work)| {
+            let problem = match &work.history {
+                _ if work.kind == Kind::Effect => return None,
+                history if history.is_blocked() => Problem::Blocked,
+                history if history.awaits_build() => Problem::OldBuild,
+                _ => return None,
+            };
+            is_live(work.task).then_some(problem)
+        });
+        found.or((records.len() == FAILED_WORK_SEARCHED).then_some(Problem::Unavailable))
     }
 
     /// For an operator.

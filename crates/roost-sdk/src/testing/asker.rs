@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::Outcome;
-use crate::runtime::{Address, Callback};
+use crate::runtime::{Address, Callback, Message};
 
 pub type AnswerSlot = Arc<OnceLock<Outcome<Bytes>>>;
 
@@ -15,6 +15,11 @@ pub type AnswerSlot = Arc<OnceLock<Outcome<Bytes>>>;
 pub enum Asker {
     Nobody,
     Client(AnswerSlot),
+    /// A `send` or a timer, which is kept if it is refused.
+    Unheard {
+        from: Address,
+        message: Message,
+    },
     /// The sender of a message, with whoever waits for its callback in turn.
     Object {
         from: Address,

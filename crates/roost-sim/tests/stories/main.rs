@@ -45,6 +45,7 @@ mod hot_objects;
 mod hot_sessions;
 mod hot_spots;
 mod inherited_mail;
+mod interruptions;
 mod joins;
 mod kept_time;
 mod known_bugs;

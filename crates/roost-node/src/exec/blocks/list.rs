@@ -9,6 +9,7 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use roost_core::time::Timestamp;
+use roost_sdk::failed::IS_BLOCKED;
 use serde::{Deserialize, Serialize};
 
 use super::reach::Reach;
@@ -176,9 +177,9 @@ impl fmt::Display for Block {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.crash {
             Some(Crash { fault, node, .. }) => {
-                write!(f, "{} is blocked, since it {fault} on {node}", self.scope)
+                write!(f, "{} {IS_BLOCKED}, since it {fault} on {node}", self.scope)
             }
-            None => write!(f, "{} is blocked by an operator", self.scope),
+            None => write!(f, "{} {IS_BLOCKED} by an operator", self.scope),
         }
     }
 }

@@ -502,10 +502,19 @@ impl Host {
                 let failure = outcome.err().expect("an effect has no turn to succeed in");
                 self.call_back((object, effect, asker), Err(failure));
             }
+            // An operator has discarded it.
+            Work::Callback(_, Asker::Unheard { .. }) if outcome.is_err() => {}
             Work::Callback(_, asker) => {
                 self.pass_on(asker, outcome.or(Err(Failure::callback_dropped())))
             }
-            _ => {}
+            _ if outcome.is_err() => {}
+            Work::Message { from, message, .. } => {
+                self.pass_on(Asker::Unheard { from, message }, outcome)
+            }
+            Work::Timer { call, .. } => {
+                let message = Message { to: object.clone(), call, reply: None };
+                self.pass_on(Asker::Unheard { from: object, message }, outcome)
+            }
         }
     }
 
@@ -519,7 +528,15 @@ impl Host {
     /// Comes straight after the turn, while its mail and its effects are still in their places.
     fn pass_on(&mut self, asker: Asker, turned: Outcome<Turned>) {
         match (turned.unwrap_or_else(|failure| Turned::Answered(Err(failure))), asker) {
-            (_, Asker::Nobody) => {}
+            (_, Asker::Nobody) | (Turned::Answered(Ok(_)), Asker::Unheard { .. }) => {}
+            (Turned::Answered(Err(refusal)), Asker::Unheard { from, message }) => {
+                let (object, came) = (message.to.clone(), self.now);
+                let work = Work::Message { from, message, asker: Asker::Nobody, came };
+                let (number, history) =
+                    (self.kept.next_number(), History::after(None, &refusal, came));
+                let kept = Kept { object, work, history, due: NEVER, is_seen: false };
+                self.kept.all.insert(number, kept);
+            }
             (Turned::Answered(outcome), Asker::Client(slot)) => _ = slot.set(outcome),
             // It follows the messages that the answering turn has sent.
             (Turned::Answered(outcome), Asker::Object { from, to, callback, asker }) => {

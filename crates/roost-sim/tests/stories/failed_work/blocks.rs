@@ -1,13 +1,14 @@
 //! A blocked method refuses its calls truthfully, and its other work is kept.
 
 use roost_check::Class;
+use roost_core::owner::FailedOrder;
 use roost_core::request::{Operation, Outcome, Problem};
 use roost_sdk::failed::Cause;
 use roost_sim::{Object, Seed, Sim, Traffic, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use super::builds::good;
-use super::{ann, book, cluster_of, heard, numbers, only_failed, post};
+use super::{ann, book, cluster_of, heard, numbers, only_failed, order, post};
 use crate::raw::{answer, keyed_append, read, write, write_request};
 
 fn block_everywhere(sim: &mut Sim, method: &'static str) {
@@ -63,7 +64,7 @@ fn answers_stay_right_while_nodes_disagree_about_a_block_and_crash() {
 }
 
 #[test]
-fn a_block_lets_a_delete_pass_a_timer_that_writes_without_end() {
+fn a_block_and_a_discard_let_a_delete_pass_a_timer_that_writes_without_end() {
     let (mut sim, diarist) = (Sim::new(Seed(7)), object_key("diarist", "d@nyc1"));
     let (gateway, delete) = (sim.node("nyc2"), plain_request(&diarist, Operation::Delete));
     sim.slow_down("chime", ms(5));
@@ -71,6 +72,10 @@ fn a_block_lets_a_delete_pass_a_timer_that_writes_without_end() {
     assert!(sim.request(gateway, delete.clone()).unwrap().answer.is_err());
     block_everywhere(&mut sim, "chime");
     sim.run_for(secs(5));
+    let refused = sim.request(gateway, delete.clone()).unwrap().answer;
+    assert_eq!(refused, Err((Problem::Blocked, Outcome::NotApplied)));
+    let timer = only_failed(&mut sim, &diarist).number;
+    order(&mut sim, &diarist, FailedOrder::Discard(timer)).unwrap();
     answer(&mut sim, gateway, delete).result.unwrap();
     sim.unblock_all();
     sim.run_for(secs(30));

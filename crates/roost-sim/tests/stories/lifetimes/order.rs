@@ -44,6 +44,7 @@ impl Desk {
                 return self.obey(turn, "work".to_owned());
             }
             "hold" => turn.set_timer("t", now + ms(1), Self::CALL.obey("release")),
+            "hold later" => turn.set_timer("t", now, Self::CALL.obey("hold")),
             "remind" => turn.set_timer("t", now + secs(3610), Self::CALL.report("reminder")),
             "poll" => turn.set_timer("t", now, Self::CALL.poll()),
             "give work" => self.left.set(&300),
@@ -185,6 +186,15 @@ fn a_message_waits_for_a_timer_that_fell_due_after_it_came() {
     tell(&mut sim, &["wait", "hold", "look"]);
     sim.run_for(secs(1));
     assert_eq!(notes(&mut sim, CLERK), json!(["released"]));
+}
+
+#[test]
+fn a_message_waits_for_a_timer_that_was_set_and_fell_due_while_it_was_next_in_line() {
+    let mut sim = cluster();
+    sim.slow_down("obey", ms(5));
+    tell(&mut sim, &["wait", "hold later", "use"]);
+    sim.run_for(secs(1));
+    assert_eq!(notes(&mut sim, DESK), json!(["hold later", "hold", "release", "use"]));
 }
 
 #[test]
