@@ -227,14 +227,6 @@ impl Cluster {
         self.started.push(child);
     }
 
-    /// Kills a node of a production cluster. Returns the command that runs it with that binary.
-    pub async fn replace_binary(&mut self, node: usize, mut binary: Command) -> Command {
-        self.started[node].kill().await.unwrap();
-        binary.args(["node", "--cores", "4", "--dir"]).arg(self.path(&self.nodes[node].name));
-        binary.kill_on_drop(true);
-        binary
-    }
-
     pub async fn stop(mut self) {
         if let Some(dev) = &mut self.dev {
             signal(dev.id().unwrap(), Signal::TERM);

@@ -282,7 +282,7 @@ fn stop_and_start_during_an_ask(outage: Duration) -> Sim {
     sim.nodes().for_each(|id| sim.kill(id));
     roost_core::bugs::Bug::uproot();
     sim.run_for(outage);
-    sim.restart_all();
+    sim.nodes().for_each(|id| sim.restart(id));
     stall_the_helper(&mut sim);
     sim.wait_until_healthy();
     sim

@@ -8,6 +8,7 @@ use crate::harness::{Cluster, call, read, until};
 const SALE: &str = "queued";
 
 pub async fn open(cluster: &Cluster) {
+    cluster.roost(&["tenant", "set", "default", "--compiled-in", "yes"]).await.ok();
     let opening = json!({"seats": 10, "admitted_per_second": 1});
     let (client, path) = (cluster.roaming_client("nyc1-0"), format!("/shop/sales/{SALE}"));
     client.request_bytes(Method::POST, &path, &opening).await.unwrap();
@@ -44,7 +45,6 @@ pub async fn wait_and_hold(cluster: &Cluster, position: u64) {
 #[tokio::test]
 async fn a_user_holds_seats_as_soon_as_the_queue_admits_them_and_not_before() {
     let cluster = Cluster::production().await;
-    cluster.roost(&["tenant", "set", "default", "--compiled-in", "yes"]).await.ok();
     open(&cluster).await;
     assert_eq!(hold(&cluster, "eve", 9).await.as_deref(), Some("not_admitted"));
     wait_and_hold(&cluster, 0).await;

@@ -204,6 +204,20 @@ releases! {
     disk_format_7: "b0f5fb7a", can_roll: true;
 }
 
+/// Beside nodes of 0.3.0, release 0.4.0 recorded an app without the types of its tables' keys. This one was
+/// then replaced, and rolled back to after that upgrade.
+#[tokio::test]
+#[cfg(feature = "typescript")]
+async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
+    let recorded = unpack("75bce239-keyless-app");
+    let file = recorded.path().join("export.jsonl").display().to_string();
+    assert!(!fs::read_to_string(&file).unwrap().contains("in its keys"));
+
+    let new = Cluster::production().await;
+    new.roost(&["import", &file]).await.ok();
+    assert_eq!(new.roost(&["inspect", "hall", "h", "--json"]).await.json()["exists"], true);
+}
+
 #[tokio::test]
 async fn the_operator_hears_first_what_will_expire_and_which_tokens_will_be_refused() {
     let cluster = with_folders_of(unpack("d031bd6").path()).await;

@@ -8,9 +8,8 @@ use serde_json::{Value, json};
 
 use super::{
     assert_all_was_understood, finish_upgrade, founded_by_last_release, last_release, roll_out,
-    with_last_upgrade_unfinished,
 };
-use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
+use crate::harness::{Cluster, NYC, ROOST, Writers, read, until};
 
 const TODAYS_SDK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript");
 
@@ -116,32 +115,4 @@ async fn an_app_loses_nothing_on_the_way_forth_and_back() {
     assert_eq!(banked, sales * (sales + 1) / 2);
     writers.verify(&client).await;
     assert_all_was_understood(&cluster);
-}
-
-/// Beside nodes of 0.3.0, the last release recorded an app without the types of its tables' keys.
-#[tokio::test]
-#[ignore = "needs the last release's binary and SDK, which scripts/test builds"]
-async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
-    const HALL: &str = r#"
-        import { app, t, table, write } from "roost-sdk";
-        class Hall {
-          prices = table(t.string(), t.number());
-          put = write({ args: { price: t.PRICE() } }, (it) => this.prices.set("a", it.price));
-        }
-        export default app({ classes: { hall: Hall } });"#;
-
-    let (old, sdk) = (with_last_upgrade_unfinished().await, format!("{}-sdk", last_release()));
-    deploy_source(&old, &sdk, &HALL.replace("PRICE", "int")).await;
-    call(&old.client(NYC[0]), "hall", "h", "put", json!({"price": 5})).await;
-    old.roost(&["retire", "hall.put()"]).await.ok();
-    deploy_source(&old, &sdk, &HALL.replace("PRICE", "number")).await;
-    old.roost(&["finish-upgrade"]).await.ok();
-    old.roost(&["rollback"]).await.ok();
-    let file = old.dir().join("export").display().to_string();
-    old.roost(&["export", &file]).await.ok();
-    assert!(!fs::read_to_string(&file).unwrap().contains("in its keys"));
-
-    let new = Cluster::production().await;
-    new.roost(&["import", &file]).await.ok();
-    assert_eq!(new.roost(&["inspect", "hall", "h", "--json"]).await.json()["exists"], true);
 }

@@ -28,7 +28,7 @@ pub async fn founded_by_last_release() -> Cluster {
 }
 
 /// As it is after every node has left 0.4.0, and before `roost finish-upgrade`.
-pub async fn with_last_upgrade_unfinished() -> Cluster {
+async fn with_last_upgrade_unfinished() -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.binary = last_release();
     cluster.init().await;
