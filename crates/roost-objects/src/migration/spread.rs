@@ -70,7 +70,6 @@ impl Migrations<'_, '_> {
     fn may_spread(&self, object: &Object) -> bool {
         let cx = &self.txn.cx;
         object.life == Life::Here
-            && cx.map.shard(self.txn.shard).anchor == cx.me
             && !self.txn.is_wide()
             && !cx.map.keeps_wide(&object.key)
             && !object.demand.is_challenged()

@@ -78,6 +78,21 @@ fn hot_objects_each_get_a_shard_of_their_node_and_stay_there() {
 }
 
 #[test]
+fn so_they_do_where_another_site_leads_their_shard() {
+    let mut sale = Sale::new(2, 1, 3);
+    let anchor = sale.sim.node("nyc1");
+    sale.sim.drain(anchor);
+    sale.sim.run_for(secs(2));
+    sale.gateways = vec![sale.sim.node("nyc2")];
+    let places = |sale: &Sale| {
+        Vec::from_iter(sale.objects.iter().map(|it| sale.sim.holding_lease(&it.key).unwrap()))
+    };
+    assert!(places(&sale).iter().all(|&(_, leader)| leader != anchor));
+    assert_eq!(sale.call(ms(400), HOT_RATE), 1);
+    assert_ne!(places(&sale)[0].0, places(&sale)[1].0);
+}
+
+#[test]
 fn hot_objects_each_get_a_node_of_their_site_and_stay_there_as_they_cool() {
     let mut sale = Sale::new(3, 3, 0);
     assert_eq!(sale.call(ms(500), HOT_RATE), 2);
