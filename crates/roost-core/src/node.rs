@@ -20,7 +20,9 @@ use crate::io::{Input, Output};
 use crate::knobs::Knobs;
 use crate::outbox::Outbox;
 use crate::route::Router;
-use crate::runner::{AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, SharedRunner};
+use crate::runner::{
+    AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, Runners, SharedRunner,
+};
 use crate::snapshot::{KeeperJob, KeeperReport, LentRead, Snapshots};
 use crate::turn::{FinishedTurn, Turn};
 use crate::unsynced::Unsynced;
@@ -443,8 +445,27 @@ impl Node {
         &self.shards
     }
 
+    /// It waits for each runner's step, so a real node [holds](Runners::try_hold) them instead.
     pub fn owners(&self) -> AllOwners<'_> {
-        AllOwners(&self.runners)
+        AllOwners::of(&self.runners)
+    }
+
+    pub fn runners(&self) -> Runners {
+        Runners::of(&self.runners)
+    }
+
+    /// The caller can lock it after it has let go of the node, so that the node does not wait too.
+    pub fn runner_of(&self, shard: ShardId) -> Option<SharedRunner> {
+        Some(self.runners.runner(self.shards.runner_of(shard)?).clone())
+    }
+
+    pub fn effects(&self, now: Instant) -> roost_objects::EffectLoad {
+        self.runners.shared.effects(now)
+    }
+
+    /// Panics if an invariant of any owner is broken. For the simulator, between batches.
+    pub fn validate_owners(&self) {
+        self.owners().validate(&self.runners.shared);
     }
 
     pub fn snapshots(&self) -> &Snapshots {

@@ -1,6 +1,6 @@
 //! The node's side of [lending](crate::lending): which replica is where, and the post to each runner.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -30,10 +30,12 @@ const PEERS_COPIED_EVERY: Duration = Duration::from_millis(2);
 impl Shards {
     /// Shards that start to serve from now on may be lent to the new runner.
     pub fn add_runner(&mut self) -> (RunnerId, Arc<Mutex<LedShards>>) {
-        let shards = Arc::new(Mutex::new(LedShards::new(self.hub.view, self.hub.storage.clone())));
-        let (mail, due, is_wanted, acks_due) = Default::default();
-        self.runners.push(Borrower { shards: Arc::clone(&shards), mail, due, is_wanted, acks_due });
-        (RunnerId(self.runners.len() - 1), shards)
+        let (lends, arrivals) = mpsc::channel();
+        let table = LedShards::new(self.hub.view, self.hub.storage.clone(), arrivals);
+        let table = Arc::new(Mutex::new(table));
+        let (shards, (mail, due, is_wanted, acks_due)) = (Arc::clone(&table), Default::default());
+        self.runners.push(Borrower { shards, lends, mail, due, is_wanted, acks_due });
+        (RunnerId(self.runners.len() - 1), table)
     }
 
     /// `Some` while this node [leads](Self::leads) the shard.
@@ -59,7 +61,7 @@ impl Shards {
             let acks = AckTally::default();
             self.loans.insert(shard, Loan { runner, term, summary, acks, recalled_because: None });
             let borrower = &mut self.runners[runner.0];
-            borrower.shards.lock().replicas.insert(shard, replica);
+            assert!(borrower.lends.send(replica).is_ok(), "the node keeps the table too");
             borrower.post(RaftMail::Event(event));
         }
     }
@@ -87,8 +89,9 @@ impl Shards {
                 continue;
             };
             let Some(summary) = summary else {
-                let lent_to = Arc::clone(&self.runners[loan.runner.0].shards);
-                self.take_back(cx, shard, &mut lent_to.lock(), "it has stepped down");
+                let (runner, why) = (loan.runner, "it has stepped down");
+                loan.recalled_because = Some(why);
+                self.try_take_back(cx, shard, runner, why);
                 continue;
             };
             loan.acks.keep(&summary.membership.voters);
@@ -163,6 +166,8 @@ impl Shards {
         for (&shard, loan) in &mut self.loans {
             if has_failed {
                 loan.recalled_because = Some("the node has failed");
+            } else if !cx.map.is_live(shard) {
+                loan.recalled_because = Some("the shard is void");
             } else if now >= loan.summary.supported_until + HEARTBEAT
                 && !Bug::UnrecalledLeader.is_planted()
             {
@@ -171,20 +176,29 @@ impl Shards {
             recalled.extend(loan.recalled_because.map(|why| (shard, loan.runner, why)));
         }
         for (shard, runner, why) in recalled {
-            let lent_to = Arc::clone(&self.runners[runner.0].shards);
-            if let Some(mut led) = self.try_lock(now, &lent_to) {
-                self.take_back(cx, shard, &mut led, why);
-            }
+            self.try_take_back(cx, shard, runner, why);
         }
     }
 
-    fn take_back(&mut self, cx: &Context, shard: ShardId, led: &mut LedShards, why: &'static str) {
+    /// The loan has been recalled. If its runner is in a step, a later tick tries again.
+    fn try_take_back(&mut self, cx: &Context, shard: ShardId, from: RunnerId, why: &'static str) {
+        let lent_to = Arc::clone(&self.runners[from.0].shards);
+        let Some(mut led) = self.try_lock(cx.now.instant, &lent_to) else { return };
         let mut replica = led.replicas.remove(&shard).expect("a lent replica is with its runner");
+        drop(led);
         if replica.is_serving() {
             self.hub.step(|host| replica.withdraw(cx, host, why));
         }
         self.replicas.insert(shard, replica);
         self.end_loan(cx, shard);
+        if !cx.map.is_live(shard) {
+            self.resume_mapped(cx);
+        }
+    }
+
+    /// When the node should next try to get what it has recalled.
+    pub(crate) fn recall_due_at(&self) -> Option<Instant> {
+        self.loans.values().any(|it| it.recalled_because.is_some()).then_some(self.try_locks_at)
     }
 
     /// The replica is with the node, and does not serve.
@@ -200,11 +214,11 @@ impl Shards {
         }
     }
 
-    /// Runs `work` with every replica in the node's own table, while the runners wait. It may make a
-    /// leader step down, but must not flush one.
+    /// Runs `work` with every replica in the node's own table. It may make a leader step down, but must
+    /// not flush one. It waits for any runner that is in a step, so a real node holds them all first.
     pub(crate) fn gathered<T>(&mut self, cx: &Context, work: impl FnOnce(&mut Self) -> T) -> T {
         let tables = self.tables();
-        let mut locked = Vec::from_iter(tables.iter().map(|table| table.lock()));
+        let mut locked = Vec::from_iter(tables.iter().map(|table| settled(table.lock())));
         self.take_all(&mut locked);
         let result = work(self);
         self.give_all_back(cx, locked);
@@ -238,9 +252,10 @@ impl Shards {
         }
     }
 
-    /// Shows `read` every replica, in the order of their shards, while the runners wait.
+    /// Shows `read` every replica, in the order of their shards. It waits as [`Self::gathered`] does.
     pub(crate) fn read_all<T>(&self, read: impl FnOnce(&[&Replica]) -> T) -> T {
-        let locked = Vec::from_iter(self.runners.iter().map(|runner| runner.shards.lock()));
+        let locked =
+            Vec::from_iter(self.runners.iter().map(|runner| settled(runner.shards.lock())));
         let lent = locked.iter().flat_map(|led| led.replicas.values());
         let mut all = Vec::from_iter(self.replicas.values().chain(lent));
         all.sort_unstable_by_key(|replica| replica.member().state.shard);
@@ -263,6 +278,11 @@ impl Shards {
         if locked.is_none() {
             self.try_locks_at = now + TRY_AGAIN_AFTER;
         }
-        locked
+        locked.map(settled)
     }
+}
+
+fn settled(mut table: MutexGuard<'_, LedShards>) -> MutexGuard<'_, LedShards> {
+    table.take_arrivals();
+    table
 }

@@ -229,11 +229,8 @@ impl Shards {
 
     /// `cx.map` has changed.
     pub fn on_map(&mut self, cx: &mut Context) {
-        if self.loans.keys().all(|&shard| cx.map.is_live(shard)) {
-            self.resume_mapped(cx);
-        } else {
-            self.gathered(cx, |shards| shards.resume_mapped(cx));
-        }
+        self.resume_mapped(cx);
+        self.recall_leaders(cx);
         self.join_as_founder(cx, true);
         self.wake_all_runners();
     }
@@ -364,9 +361,14 @@ impl Shards {
         let replicas = self.replicas.values().filter(|_| self.health.fault().is_none());
         let storage = &self.hub.storage;
         let checkpoint = storage.checkpoint_due_at().map(|due| due.max(self.try_locks_at));
-        let timers =
-            [self.hub.view.lazy_at, storage.sync_due_at(), checkpoint, self.unread_acks_due()];
-        let stop = self.stop.as_ref().and_then(Stop::wake_at);
+        let timers = [
+            self.hub.view.lazy_at,
+            storage.sync_due_at(),
+            checkpoint,
+            self.unread_acks_due(),
+            self.recall_due_at(),
+        ];
+        let stop = self.stop.as_ref().and_then(Stop::wake_at).map(|at| at.max(self.try_locks_at));
         let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
     }
@@ -613,13 +615,16 @@ impl Shards {
     /// Forgives what [`Self::check_health`] finds in single shards, while any other commits and hears
     /// this node. Otherwise one stopped shard would take its five members out of a load balancer.
     pub fn check_contact(&self, cx: &Context) -> Result<(), Unhealthy> {
-        let is_in_touch = |(shard, _)| {
-            let follower = self.replicas.get(&shard).and_then(Replica::follower);
-            self.is_served(shard, cx.now.instant) && follower.is_none_or(|it| !it.is_mute())
+        let now = cx.now.instant;
+        let is_in_touch = |replica: &Replica| {
+            replica.member().is_confirmed()
+                && replica.is_served(now)
+                && replica.follower().is_none_or(|it| !it.is_mute())
         };
+        let leads_any = || self.loans.keys().any(|&shard| self.is_served(shard, now));
         match self.check_health(cx) {
             Err(Unhealthy::ShardStopped | Unhealthy::CatchingUp | Unhealthy::Mute)
-                if self.committed_bases().into_iter().any(is_in_touch) =>
+                if leads_any() || self.replicas.values().any(is_in_touch) =>
             {
                 Ok(())
             }
@@ -638,15 +643,15 @@ impl Shards {
 
     /// Ends the node's part in its shards for good. It should run on until it [has
     /// stopped](Self::has_stopped).
-    pub fn stop(&mut self, cx: &Context) {
+    pub fn stop(&mut self, cx: &mut Context) {
         self.stop.get_or_insert(Stop::begin(cx.now.instant));
         self.hub.view.stopping = true;
         self.advance_stop(cx);
     }
 
-    fn advance_stop(&mut self, cx: &Context) {
+    fn advance_stop(&mut self, cx: &mut Context) {
         if self.stop.is_some() {
-            self.gathered(cx, |Self { stop, hub, health, replicas, .. }| {
+            self.try_gathered(cx, |Self { stop, hub, health, replicas, .. }, cx| {
                 stop.iter_mut()
                     .for_each(|it| hub.step(|host| it.advance(cx, host, health, replicas)));
             });

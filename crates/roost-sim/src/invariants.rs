@@ -90,7 +90,7 @@ impl Sim {
                 assert_eq!(node.context().counters.arrivals_refused, 0, "an object was refused");
             }
             if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
-                node.owners().validate();
+                node.validate_owners();
                 node.router().validate();
                 node.snapshots().validate();
             }

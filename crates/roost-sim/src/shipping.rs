@@ -77,7 +77,7 @@ impl ContinuousBackup {
     fn ship(&mut self, sim: &mut Sim, id: NodeId, shard: ShardId) -> Option<()> {
         let (core, archive) = (sim.core(id)?, &self.archive);
         let charter = charter_of(&core.context().map);
-        let runner = core.owners().runner_of(core.shards(), shard)?;
+        let runner = core.runner_of(shard)?;
         let is_used =
             runner.lock().with_log(shard, |log| has_received_any(&log.committed_view()))?;
         if !charter.shards.contains(&shard)

@@ -22,7 +22,7 @@ use roost_types::bugs::Bug;
 use roost_types::ids::ShardId;
 use roost_types::time::{Instant, Now};
 
-pub use self::owners::AllOwners;
+pub use self::owners::{AllOwners, Runners};
 pub(crate) use self::ports::Ports;
 pub(crate) use self::post::OwnerMail;
 pub use self::post::{Parcel, Report};

@@ -1,26 +1,49 @@
 //! What operators and the simulator ask of all the shards that a node leads.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use roost_objects::{
-    ChannelReport, ConversionReport, EffectLoad, FailedCounts, HotObject, Owners, backup,
+    ChannelReport, ConversionReport, FailedCounts, HotObject, NodeShared, Owners, backup,
 };
 use roost_raft::Shards;
 use roost_types::Context;
 use roost_types::ids::ShardId;
 use roost_types::time::Instant;
 
-use super::{Ports, SharedRunner};
+use super::{Ports, Runner, SharedRunner};
 
-/// Each question waits for the runners' present steps to end, so it is not for the path of a request.
-pub struct AllOwners<'a>(pub(crate) &'a Ports);
+/// A runner is locked for one step, unless something holds its thread up.
+const STEP: Duration = Duration::from_millis(1);
 
-impl AllOwners<'_> {
+/// A node's runners, apart from the node.
+pub struct Runners(Vec<SharedRunner>);
+
+impl Runners {
+    pub(crate) fn of(ports: &Ports) -> Self {
+        Self(ports.ids().map(|id| ports.runner(id).clone()).collect())
+    }
+
+    /// `None` if one of them is held up.
+    pub fn try_hold(&self) -> Option<AllOwners<'_>> {
+        self.0.iter().map(|it| it.try_lock_for(STEP)).collect::<Option<_>>().map(AllOwners)
+    }
+}
+
+/// While this lives no runner is in a step, so nothing that the node asks of its shards waits for one.
+/// It is not for the path of a request.
+pub struct AllOwners<'a>(Vec<MutexGuard<'a, Runner>>);
+
+impl<'a> AllOwners<'a> {
+    pub(crate) fn of(ports: &'a Ports) -> Self {
+        Self(ports.ids().map(|id| ports.runner(id).lock()).collect())
+    }
+
     /// `None` unless this node leads the shard.
     pub fn cut_status(&self, shards: &Shards, shard: ShardId) -> Option<backup::CutStatus> {
-        let runner = self.0.runner(shards.runner_of(shard)?).lock();
-        let led = &mut runner.shards.lock();
-        led.leader(shard).filter(|it| it.withheld().is_none())?;
+        let runner = &self.0[shards.runner_of(shard)?.0];
+        runner.shards.lock().leader(shard).filter(|it| it.withheld().is_none())?;
         runner.owners.cut_status(shards.storage(), shard)
     }
 
@@ -31,13 +54,8 @@ impl AllOwners<'_> {
         recovering: &[ShardId],
     ) -> ChannelReport {
         let mut report = ChannelReport::of(cx, shards, recovering);
-        self.0.ids().for_each(|id| report.add_acknowledgements(&self.0.runner(id).lock().owners));
+        self.0.iter().for_each(|runner| report.add_acknowledgements(&runner.owners));
         report
-    }
-
-    /// The caller can lock it after it has let go of the node, so that the node does not wait too.
-    pub fn runner_of(&self, shards: &Shards, shard: ShardId) -> Option<SharedRunner> {
-        Some(self.0.runner(shards.runner_of(shard)?).clone())
     }
 
     /// The objects with the most turns in the last second, busiest first.
@@ -60,23 +78,18 @@ impl AllOwners<'_> {
         self.each(Owners::shards_with_no_old_asks).flatten().collect()
     }
 
-    pub fn effects(&self, now: Instant) -> EffectLoad {
-        self.0.shared.effects(now)
-    }
-
     /// How many objects are in memory.
     pub fn live_objects(&self) -> usize {
         self.each(Owners::live_objects).sum()
     }
 
-    /// Panics if an invariant of any part is broken. For the simulator, between batches.
-    pub fn validate(&self) {
-        let runners = Vec::from_iter(self.0.ids().map(|id| self.0.runner(id).lock()));
-        runners.iter().for_each(|runner| runner.owners.validate(&mut runner.shards.lock()));
-        Owners::validate_shared(&self.0.shared, runners.iter().map(|runner| &runner.owners));
+    /// Panics if an invariant of any part is broken.
+    pub(crate) fn validate(&self, shared: &NodeShared) {
+        self.0.iter().for_each(|runner| runner.owners.validate(&mut runner.shards.lock()));
+        Owners::validate_shared(shared, self.0.iter().map(|runner| &runner.owners));
     }
 
     fn each<T>(&self, ask: impl Fn(&Owners) -> T) -> impl Iterator<Item = T> {
-        self.0.ids().map(move |id| ask(&self.0.runner(id).lock().owners))
+        self.0.iter().map(move |runner| ask(&runner.owners))
     }
 }

@@ -54,8 +54,8 @@ impl Activity {
         tokio::time::sleep(WINDOW).await;
         let seconds = began.elapsed().as_secs_f64();
         let rate = |before: u64, after: u64| ((after - before) as f64 / seconds).round();
-        node.with_node(|core| {
-            let (cx, owners) = (core.context(), core.owners());
+        node.with_runners(|core, owners| {
+            let cx = core.context();
             let hottest = owners.hot_objects(clock::now().instant, MAX_HOT_OBJECTS).into_iter();
             let links = core.router().link_health(cx).into_iter();
             Self {
@@ -76,6 +76,7 @@ impl Activity {
                 slow_links: links.filter_map(|link| SlowLink::of(&cx.map, &link)).collect(),
             }
         })
+        .await
     }
 }
 

@@ -65,9 +65,11 @@ pub(super) async fn order(
     node.input(Input::Backup(shard, order.clone()));
     let obeyed = async {
         loop {
-            let (status, time) = node.with_node(|core| {
-                (core.owners().cut_status(core.shards(), shard), core.context().now.wall)
-            });
+            let (status, time) = node
+                .with_runners(|core, owners| {
+                    (owners.cut_status(core.shards(), shard), core.context().now.wall)
+                })
+                .await;
             match status? {
                 status if status.has_obeyed(&order) => return Some(OrderDone { status, time }),
                 _ => tokio::time::sleep(ORDER_POLL).await,

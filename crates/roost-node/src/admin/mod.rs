@@ -165,9 +165,10 @@ pub(crate) async fn serve(
         }
         "/v1/admin/channels" if methods.take(Method::POST) => {
             let recovering: Vec<_> = parse(body)?;
-            json(&node.with_node(|core| {
-                core.owners().channel_report(core.context(), core.shards(), &recovering)
-            }))
+            let report = node.with_runners(|core, owners| {
+                owners.channel_report(core.context(), core.shards(), &recovering)
+            });
+            json(&report.await)
         }
         "/v1/admin/audit" if methods.take(Method::PUT) => {
             let (shard, peers) = parse(body)?;
@@ -178,9 +179,11 @@ pub(crate) async fn serve(
             let order = parse(body)?;
             json(&node.with_files(move |node| fences::carry_out(node, &order)).await?)
         }
-        "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
+        "/v1/admin/drain" if methods.take(Method::PUT) => {
+            json(&drains::begin(node, parse(body)?).await)
+        }
         "/v1/admin/drain" if methods.take(Method::DELETE) => {
-            json(&drains::take_back(node, parse(body)?))
+            json(&drains::take_back(node, parse(body)?).await)
         }
         "/v1/admin/blocks" if methods.take(Method::PUT) => {
             node.exec.blocks.merge(parse(body)?);

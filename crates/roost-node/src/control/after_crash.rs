@@ -50,8 +50,10 @@ fn neighbours_ahead(node: &Control, own: &Crash) -> u32 {
 }
 
 /// The crashed thread may hold a lock that the node's links or disk need, and then it never drains.
-fn is_of_no_use(node: &Control) -> bool {
-    let status = NodeReport::of(node).status;
+async fn is_of_no_use(node: &Control) -> bool {
+    let Ok(NodeReport { status, .. }) = timeout(DRAINS_WITHIN, NodeReport::of(node)).await else {
+        return true;
+    };
     status.fault.is_some() || !status.shards.iter().any(|shard| shard.serving)
 }
 
@@ -60,16 +62,16 @@ fn is_of_no_use(node: &Control) -> bool {
 async fn until_drained(node: &Control) {
     let run = fastrand::u64(..);
     loop {
-        drains::begin(node, run);
+        drains::update(node, |runs| runs.insert(run));
         let drained = async {
-            while !NodeReport::of(node).drained {
+            while !NodeReport::of(node).await.drained {
                 sleep(DRAIN_POLL).await;
             }
         };
-        if timeout(DRAINS_WITHIN, drained).await.is_ok() || is_of_no_use(node) {
+        if timeout(DRAINS_WITHIN, drained).await.is_ok() || is_of_no_use(node).await {
             return;
         }
-        drains::take_back(node, run);
+        drains::update(node, |runs| runs.remove(&run));
         tracing::warn!("the node will restart once its shards can do without it");
         // At random, so that two nodes do not keep standing in each other's way.
         sleep(DRAINS_WITHIN * fastrand::u32(1..=6)).await;

@@ -84,12 +84,13 @@ pub struct Summary {
 /// The shard's committed rows, once they have every write that has been answered by now.
 pub(crate) async fn current_view(node: &Control, shard: ShardId) -> Option<ShardView> {
     let asked = clock::now().instant;
-    let barrier = node.with_node(|core| core.begin_read(shard))?;
+    let barrier = node.with_runners(|core, _| core.begin_read(shard)).await?;
     while clock::now().instant < asked + COMMIT_TIMEOUT {
-        let view = node.with_node(|core| {
+        let view = node.with_runners(|core, _| {
             let has_passed = core.shards().has_passed(shard, barrier)?;
             Some(has_passed.then(|| core.shards().storage().shard_view(shard)))
-        })?;
+        });
+        let view = view.await?;
         if view.is_some() {
             return view;
         }

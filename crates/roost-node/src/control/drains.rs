@@ -19,24 +19,24 @@ pub(crate) async fn watch_members(node: Control) {
     loop {
         tokio::time::sleep(INTERVAL).await;
         if !node.drains.lock().is_empty() {
-            node.with_node(|core| core.can_be_spared());
+            node.with_runners(|core, _| core.can_be_spared()).await;
         }
     }
 }
 
-pub(crate) fn begin(node: &Control, run: u64) -> NodeReport {
-    update(node, |runs| runs.insert(run))
+pub(crate) async fn begin(node: &Control, run: u64) -> NodeReport {
+    update(node, |runs| runs.insert(run));
+    NodeReport::of(node).await
 }
 
-pub(crate) fn take_back(node: &Control, run: u64) -> NodeReport {
-    update(node, |runs| runs.remove(&run))
+pub(crate) async fn take_back(node: &Control, run: u64) -> NodeReport {
+    update(node, |runs| runs.remove(&run));
+    NodeReport::of(node).await
 }
 
-fn update(node: &Control, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) -> NodeReport {
+pub(super) fn update(node: &Control, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
     let mut runs = node.drains.lock();
     change(&mut runs);
     // Under the lock, so that the core hears of changes in their order.
     node.input(if runs.is_empty() { Input::Undrain } else { Input::Drain });
-    drop(runs);
-    NodeReport::of(node)
 }

@@ -16,7 +16,7 @@ pub(super) async fn note_changes_of_voters(node: Control) {
     let mut noted = BTreeMap::new();
     loop {
         tokio::time::sleep(PERIOD).await;
-        let bases: Vec<_> = node.core.lock().shards().committed_bases();
+        let bases = node.with_runners(|core, _| core.shards().committed_bases()).await;
         let map = node.map();
         let changed = bases.into_iter().filter(|(shard, base)| {
             base.membership.voters != *noted.get(shard).unwrap_or(&map.shard(*shard).founders)

@@ -77,20 +77,20 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
-    pub(crate) fn of(node: &Control) -> Self {
+    pub(crate) async fn of(node: &Control) -> Self {
         let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
         let (config, build) = (node.folder().config(), &node.exec.build);
         let (config_version, build_lacks) =
             (config.config_version(), build.gaps(&config).missing());
         let releases = &node.exec.releases;
         let (app_troubles, app_lacks) = (releases.troubles(), releases.lacks());
-        node.with_node(|core| {
+        node.with_runners(|core, owners| {
             let has_handed_over =
                 core.shards().leads_nothing() && core.router().may_stop(crate::clock::instant());
             let drained = has_handed_over && core.can_be_spared();
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
-            let effects = core.owners().effects(crate::clock::instant());
+            let effects = core.effects(crate::clock::instant());
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
                 wire: WireVersions::of_this_build(&config.map),
@@ -111,19 +111,20 @@ impl NodeReport {
                 key_set_failures: node.key_sets.failures(),
                 awaits_time_order: cx.clock.awaits_order(),
                 seeks_time: cx.clock.seeks_time(),
-                shards_with_no_old_asks: core.owners().shards_with_no_old_asks(),
-                migrations: core.owners().conversions(),
+                shards_with_no_old_asks: owners.shards_with_no_old_asks(),
+                migrations: owners.conversions(),
                 status,
                 disk: None,
                 boot_id: None,
             }
         })
+        .await
     }
 
     /// Also asks the kernel and the disk, which may take a moment.
     pub(crate) async fn with_disk(node: &Control) -> Self {
         let disk = node.disk_usage().await;
-        Self { disk, boot_id: crate::clock::boot_id().ok(), ..Self::of(node) }
+        Self { disk, boot_id: crate::clock::boot_id().ok(), ..Self::of(node).await }
     }
 
     pub fn is_ready(&self) -> bool {

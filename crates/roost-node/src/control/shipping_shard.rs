@@ -161,7 +161,7 @@ impl<'a> Destination<'a> {
 }
 
 pub fn runner_of(node: &Control, shard: ShardId) -> Option<SharedRunner> {
-    node.with_node(|core| core.owners().runner_of(core.shards(), shard))
+    node.with_node(|core| core.runner_of(shard))
 }
 
 pub async fn ship_while_leading(to: &Destination<'_>, shard: ShardId) {

@@ -63,7 +63,7 @@ pub async fn enlist(node: Control) {
                  put the clocks right, and run `roost accept-time`"
             );
         }
-        let change = match NodeReport::of(&node).is_ready() {
+        let change = match NodeReport::of(&node).await.is_ready() {
             // The map names the founders whatever their times.
             true if !node.with_node(|it| it.context().clock.shares_time_with_all_fellows()) => None,
             true => {

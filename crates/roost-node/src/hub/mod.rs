@@ -13,6 +13,7 @@ pub mod trace;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_config::{ClusterConfig, NodeFolder};
@@ -21,6 +22,7 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::{Request, Response};
+use roost_core::runner::AllOwners;
 use roost_core::snapshot::PublishedViews;
 use roost_core::time::Timestamp;
 use roost_disk::Usage;
@@ -29,6 +31,9 @@ use self::client_threads::{Asker, ClientThreads, this_thread};
 use self::counters::Metrics;
 use self::inbox::{Event, Inbox};
 pub use self::room::Room;
+
+/// Each try may cost the driver a millisecond.
+const RUNNERS_TRIED_EVERY: Duration = Duration::from_millis(10);
 
 pub type Hub = Room<HubState>;
 
@@ -109,11 +114,27 @@ impl Hub {
         self.inbox.push(Event::Input(input));
     }
 
-    /// Reads or changes the core. Be quick: the node waits.
+    /// Reads or changes the core. Be quick, and wait for no other thread: the node waits too.
     pub fn with_node<T>(&self, work: impl FnOnce(&mut Node) -> T) -> T {
         let result = work(&mut self.core.lock());
         self.inbox.push(Event::Wake);
         result
+    }
+
+    /// The same for work that looks into the shards that the node leads. While a shard thread is held
+    /// up this task waits, and the driver does not.
+    pub async fn with_runners<T>(&self, work: impl FnOnce(&mut Node, &AllOwners<'_>) -> T) -> T {
+        loop {
+            // Before the driver's own runner, as the driver takes them.
+            if let mut core = self.core.lock()
+                && let runners = core.runners()
+                && let Some(owners) = runners.try_hold()
+            {
+                self.inbox.push(Event::Wake);
+                return work(&mut core, &owners);
+            }
+            tokio::time::sleep(RUNNERS_TRIED_EVERY).await;
+        }
     }
 
     /// `None` if the disk does not answer.

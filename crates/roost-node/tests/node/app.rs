@@ -136,6 +136,10 @@ impl Counter {
         turn.send(&id, Self::CALL.stall(millis));
     }
 
+    pub fn tell_to_panic(&mut self, turn: &mut Turn<Self>, id: String) {
+        turn.send(&id, Self::CALL.panic());
+    }
+
     pub fn panic(&mut self) {
         self.total.set(&13);
         panic!("a secret of the object");

@@ -14,6 +14,7 @@ mod effect_timeouts;
 mod expiry;
 mod handshakes;
 mod heartbeats;
+mod held_threads;
 mod http;
 mod http2;
 mod key_sets;
@@ -60,7 +61,7 @@ fn node_process() {
         let _ = std::io::stdin().read(&mut [0]);
         std::process::exit(1);
     });
-    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt().with_writer(|| held_threads::Log).init();
     roost_node::run(
         roost_config::NodeFolder::open(folder).unwrap(),
         unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(live::add_to(claims::add_to(

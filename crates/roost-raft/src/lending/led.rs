@@ -1,7 +1,7 @@
 //! The runner's side of a loan: steps the replicas that serve, and hands back those that stop.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use roost_storage::{RecordSeq, Storage};
 use roost_types::Context;
@@ -21,8 +21,10 @@ use crate::replication::DueTimers;
 /// The shards that one runner leads. Its [events](Self::poll_event) must be acted on before its lock
 /// is released.
 pub struct LedShards {
-    /// The node adds and removes these under the lock.
+    /// The node removes these under the lock.
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
+    /// Those that the node has added, which takes no lock.
+    arrivals: mpsc::Receiver<Replica>,
     /// The terms that the runner has been told of by post, and has not seen end. It steps no other
     /// replica, since its view of the node may be too old for that one.
     terms: BTreeMap<ShardId, Term>,
@@ -42,11 +44,12 @@ pub struct LedShards {
 }
 
 impl LedShards {
-    pub(crate) fn new(view: HostView, storage: Storage) -> Self {
+    pub(crate) fn new(view: HostView, storage: Storage, arrivals: mpsc::Receiver<Replica>) -> Self {
         let (replicas, terms, ended, peers, outbox, events, returned, due) = Default::default();
         let (synced, paused_at) = Default::default();
         Self {
             replicas,
+            arrivals,
             terms,
             ended,
             view,
@@ -59,6 +62,10 @@ impl LedShards {
             synced,
             paused_at,
         }
+    }
+
+    pub(crate) fn take_arrivals(&mut self) {
+        self.replicas.extend(self.arrivals.try_iter().map(|it| (it.member().state.shard, it)));
     }
 
     pub fn storage(&self) -> &Storage {
@@ -83,6 +90,7 @@ impl LedShards {
     pub fn on_mail(&mut self, cx: &mut Context, mail: RaftMail) {
         match mail {
             RaftMail::Event(event @ ShardEvent::Leading { shard, term }) => {
+                self.take_arrivals();
                 self.terms.insert(shard, term);
                 self.events.push_back(event);
                 self.step(shard, |replica, host| replica.on_synced(cx, host));

@@ -7,14 +7,14 @@
 //!
 //! A replica is always in the node's table or in a runner's, and never in the post. So for the rare
 //! things that concern all replicas at once, such as a checkpoint or a stop, the node locks the
-//! runners' tables and gathers them.
+//! runners' tables and gathers them. It never waits for a runner that is held up, and tries again later.
 
 mod acks;
 mod led;
 mod post;
 mod summary;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 use roost_types::ids::Term;
@@ -24,6 +24,7 @@ pub use self::acks::AckTally;
 pub use self::led::LedShards;
 pub use self::post::{RaftMail, RaftParcel, RaftReport, RunnerId};
 pub use self::summary::LeaderSummary;
+use crate::replica::Replica;
 use crate::replication::DueTimers;
 
 pub struct Loan {
@@ -45,6 +46,7 @@ impl Loan {
 /// A runner, as the node sees it.
 pub struct Borrower {
     pub shards: Arc<Mutex<LedShards>>,
+    pub lends: mpsc::Sender<Replica>,
     pub mail: Vec<RaftMail>,
     pub due: DueTimers,
     /// It should get a parcel, even an empty one.

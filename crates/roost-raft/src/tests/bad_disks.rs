@@ -195,7 +195,7 @@ fn an_empty_disk_with_an_old_map_does_not_take_a_shard_for_new() {
 fn fenced_attesters_confirm(with_old_map: bool, returning: &[u32]) -> bool {
     let mut rig = Rig::serving(7, 1, 1);
     rig.crash(4);
-    rig.drive(0, |it| it.shards.stop(&it.cx));
+    rig.drive(0, |it| it.shards.stop(&mut it.cx));
     rig.run_until(ms(1000), |rig| rig.process(0).unwrap().shards.has_stopped());
     rig.crash(0);
     let (old_disk, old_map) = (rig.machine(0).disk.clone(), rig.map.clone());
@@ -233,7 +233,7 @@ fn fenced_attesters_confirm_beside_an_old_folder(returning: &[u32]) -> bool {
     rig.run_until(ms(10_000), Rig::is_well);
     rig.run_for(ms(2000));
     rig.crash(4);
-    rig.drive(0, |it| it.shards.stop(&it.cx));
+    rig.drive(0, |it| it.shards.stop(&mut it.cx));
     rig.run_until(ms(1000), |rig| rig.process(0).unwrap().shards.has_stopped());
     rig.crash(0);
     let (old_disks, old_map) =

@@ -187,7 +187,7 @@ fn no_log_file_arrives_ahead_of_one_that_the_store_refuses() {
     let core = sim.core(sim.owner(&object_key("register", "r")).unwrap()).unwrap();
     let tails = sim.map().shard_ids().filter_map(|shard| {
         let mut shipper = Shipper::new(shard, 1, StoreSites::default(), None);
-        let runner = core.owners().runner_of(core.shards(), shard)?;
+        let runner = core.runner_of(shard)?;
         let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
         Some((shipper, tail))
     });

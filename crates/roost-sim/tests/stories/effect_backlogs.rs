@@ -61,7 +61,7 @@ fn rush(sim: &mut Sim, node: NodeId, seats: Range<usize>) -> usize {
 
 fn load(sim: &Sim, node: NodeId) -> EffectLoad {
     let core = sim.core(node).unwrap();
-    core.owners().effects(core.context().now.instant)
+    core.effects(core.context().now.instant)
 }
 
 fn sold(sim: &mut Sim) -> usize {

@@ -94,7 +94,7 @@ fn rush(effect: &str, effect_time: Duration) -> (Sim, NodeId) {
 
 fn load(sim: &Sim, node: NodeId) -> EffectLoad {
     let core = sim.core(node).unwrap();
-    core.owners().effects(core.context().now.instant)
+    core.effects(core.context().now.instant)
 }
 
 fn is_done(sim: &mut Sim, nth: usize) -> bool {

@@ -18,7 +18,7 @@ fn start_ticking(sim: &mut Sim, node: NodeId, id: &str, gap: Duration, to: Optio
 
 fn waiting_effects(sim: &Sim, node: NodeId) -> usize {
     let core = sim.core(node).unwrap();
-    core.owners().effects(core.context().now.instant).waiting
+    core.effects(core.context().now.instant).waiting
 }
 
 // It would make 20,000 effects in 4 s, and none ends for 8 s.

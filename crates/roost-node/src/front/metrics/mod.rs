@@ -17,9 +17,9 @@ use crate::hub::counters::{KINDS, STATUSES};
 pub async fn render(node: &Front) -> String {
     let mut page = Page::default();
     process(&mut page, node);
-    core(&mut page, node);
+    core(&mut page, node).await;
     effects(&mut page, node);
-    shards(&mut page, node);
+    shards(&mut page, node).await;
     backup(&mut page, node);
     disk(&mut page, node.disk_usage().await);
     links(&mut page, node, node.net.open_links().await);
@@ -61,7 +61,7 @@ fn process(page: &mut Page, node: &Front) {
     }
 }
 
-fn core(page: &mut Page, node: &Front) {
+async fn core(page: &mut Page, node: &Front) {
     let (counters, copies, hints) = node.with_node(|core| {
         (core.counters().clone(), core.snapshots().stats(), core.router().hints())
     });
@@ -72,7 +72,7 @@ fn core(page: &mut Page, node: &Front) {
     page.gauge("roost_snapshot_copies", "Snapshot copies.", copies.whole_copies);
     page.gauge("roost_snapshot_bytes", "Memory that snapshot copies take.", copies.bytes);
     page.gauge("roost_snapshot_subscribers", "Holders that this node feeds.", copies.subscribers);
-    let failed = node.with_node(|core| core.owners().failed_work());
+    let failed = node.with_runners(|_, owners| owners.failed_work()).await;
     let gauge = |cause| ConstGauge::new(failed.of(cause));
     let series = Cause::ALL.map(|cause| ([("cause", cause.to_string())], gauge(cause)));
     let help = "Messages, timers, callbacks and effects whose last try failed, in the shards led.";
@@ -94,7 +94,7 @@ fn core(page: &mut Page, node: &Front) {
 }
 
 fn effects(page: &mut Page, node: &Front) {
-    let load = node.with_node(|core| core.owners().effects(crate::clock::instant()));
+    let load = node.with_node(|core| core.effects(crate::clock::instant()));
     page.gauge("roost_effects_running", "Effects that have a place on this node.", load.running);
     page.gauge("roost_effects_waiting", "Effects that wait for a place.", load.waiting);
     let help = "1 while so many effects wait that requests which add work are refused.";
@@ -109,12 +109,12 @@ fn backup(page: &mut Page, node: &Front) {
     page.counter("roost_backup_gaps_total", "Gaps found in the continuous backup.", report.gaps);
 }
 
-fn shards(page: &mut Page, node: &Front) {
+async fn shards(page: &mut Page, node: &Front) {
     let is_healthy = node.exec.build.is_admitted()
         && node.with_node(|core| core.shards().healthy(core.context()))
         && node.exec.has_had_its_apps();
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
-    let status = node.with_node(|core| core.shards().status(core.context()));
+    let status = node.with_runners(|core, _| core.shards().status(core.context())).await;
     let help = "1 while this node keeps others waiting so often that it is not to lead.";
     page.gauge("roost_limping", help, u32::from(status.limping));
     let mut shards = status.shards;

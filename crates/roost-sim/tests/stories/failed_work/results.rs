@@ -63,7 +63,7 @@ fn a_deposed_leader_frees_the_places_of_runs_that_never_began() {
     let places_taken = [ms(50), secs(3)].map(|wait| {
         sim.run_for(wait);
         let core = sim.core(owner).unwrap();
-        core.owners().effects(core.context().now.instant).running
+        core.effects(core.context().now.instant).running
     });
     assert_eq!(places_taken, [50, 0]);
 }
