@@ -6,9 +6,11 @@ Found by a model tester, on real processes.
 
 **Cause.** The method ran only for an attendee's first connection.
 
-**Fix.** For a user's further connection, `on_leave` and the method are rehearsed on a draft that is thrown away. A refusal counts if the method has read the claims.
+**Fix.** For a user's further connection, `on_leave` and the method are rehearsed on a draft that is thrown away. A refusal counts if the method has read the claims, or if it is of the access rule.
 
 **Rejected.** A real leave and join for each new token would show a false leave at every renewal, since most tokens have an id of their own. Rehearsing the method alone fails one that refuses those who are already in. Heeding every refusal would put those inside a full room out at a failover.
+
+**Wrong at first.** The rehearsed `on_leave` ran as the user, who may not call it, so the method saw her still inside. Four tabs on real processes showed it.
 
 **Cost.** Two runs of handlers for each further connection of a user, whose log lines show. A method that reads the claims and then refuses for another reason refuses the connection too.
 

@@ -116,8 +116,8 @@ struct Visitor {
 /// The arguments of the class's method of that name.
 type ArgumentsOf<'a> = &'a dyn Fn(&str) -> &'static [Carried];
 
-/// Runs one of the class's own methods within this turn.
-type RunHook<'a> = &'a dyn Fn(&Call) -> Result<MethodKind, Failure>;
+/// Runs one of the class's own methods within this turn, for that caller.
+type RunHook<'a> = &'a dyn Fn(&Call, &Caller) -> Result<MethodKind, Failure>;
 
 struct Presence<'a> {
     invocation: &'a Invocation<'a>,
@@ -243,7 +243,8 @@ impl<'a> Presence<'a> {
                 self.judge_claims(&visitor, &Call { method, args: args.into() }, run)?;
                 visitor
             }
-            None => match run(&Call { method, args: args.clone().into() })? {
+            None => match run(&Call { method, args: args.clone().into() }, self.invocation.caller)?
+            {
                 MethodKind::Join { on_leave } => {
                     let read_as = self.reading_of(on_leave, &args);
                     Visitor { visits: 0, on_leave: on_leave.into(), args, read_as }
@@ -274,13 +275,15 @@ impl<'a> Presence<'a> {
         run: RunHook<'_>,
     ) -> Result<(), Failure> {
         let leave = Call { method: visitor.on_leave.clone(), args: visitor.args.clone().into() };
-        let attempt = |call| catch_unwind(AssertUnwindSafe(|| run(call)));
+        let attempt = |call, caller| catch_unwind(AssertUnwindSafe(|| run(call, caller)));
         let joined = self.draft.rehearse(|| {
-            drop(attempt(&leave));
+            drop(attempt(&leave, &Caller::Itself));
             self.draft.has_read_claims.set(false);
-            attempt(join)
+            attempt(join, self.invocation.caller)
         });
         match joined {
+            // Its gateway may have admitted it by an earlier release.
+            Ok(Err(failure @ Failure::Forbidden(_))) => Err(failure),
             _ if !self.draft.has_read_claims.get() => Ok(()),
             Ok(verdict) => verdict.map(drop),
             Err(panic) => resume_unwind(panic),
@@ -333,7 +336,7 @@ impl<'a> Presence<'a> {
                 return Err(misread.failure());
             }
             self.visitors.remove(name);
-            run(&Call { method: on_leave, args: args.into() })?;
+            run(&Call { method: on_leave, args: args.into() }, self.invocation.caller)?;
         }
         Ok(())
     }

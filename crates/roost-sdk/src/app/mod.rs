@@ -488,13 +488,16 @@ fn run_special(
             method.name
         ))),
         MethodKind::Schedule => schedule::take_step(class, invocation, draft),
-        MethodKind::Presence => presence::take_step(invocation, draft, &arguments_of, &|call| {
-            let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
-            let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
-            // A join is checked as its leaving will be, so nobody enters who could not leave.
-            check_call(name, hook, &invocation, gaps, Author::Visitor)?;
-            run_method(name, hook, &invocation, draft).map(|_| hook.kind)
-        }),
+        MethodKind::Presence => {
+            presence::take_step(invocation, draft, &arguments_of, &|call, caller| {
+                let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
+                let rows = Arc::clone(&invocation.rows);
+                let invocation = Invocation { call, caller, rows, ..*invocation };
+                // A join is checked as its leaving will be, so nobody enters who could not leave.
+                check_call(name, hook, &invocation, gaps, Author::Visitor)?;
+                run_method(name, hook, &invocation, draft).map(|_| hook.kind)
+            })
+        }
     }
 }
 

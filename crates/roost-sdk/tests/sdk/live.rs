@@ -317,3 +317,33 @@ fn a_method_that_reads_claims_judges_each_token_of_an_attendee_and_counts_them_o
     [first, renewed, though_full].into_iter().for_each(|it| it.leave());
     assert_eq!(standing(), (false, 1));
 }
+
+#[derive(State)]
+struct Gate {
+    guards: Cell<u32>,
+}
+
+#[class]
+impl Gate {
+    #[roost(users, claims = {"roles": "gate"}, on_leave = left)]
+    pub fn guard(&mut self) {
+        self.guards.set(&1);
+    }
+
+    #[roost(internal)]
+    fn left(&mut self) {
+        self.guards.set(&0);
+    }
+}
+
+#[test]
+fn an_attendees_further_visit_needs_the_claims_that_the_owners_code_requires() {
+    let world = World::new(App::new().with_class::<Gate>());
+    let on_duty = world.user_with_claims("ann", serde_json::json!({"roles": "gate"}));
+    on_duty.attend("g", Gate::CALL.guard()).unwrap();
+    let entry = Step::enter(lease(7), 7, &Gate::CALL.guard().into()).call();
+    let args = str::from_utf8(&entry.args).unwrap();
+    let off_duty = world.user("ann").call_json("gate", "g", &entry.method, args);
+    assert!(matches!(off_duty, Err(Failure::Forbidden(_))), "{off_duty:?}");
+    on_duty.call_json("gate", "g", &entry.method, args).unwrap();
+}
