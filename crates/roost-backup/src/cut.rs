@@ -28,23 +28,28 @@ pub struct Cut<'a> {
     /// Those of the charter, and any empty one that something was on its way to.
     shards: BTreeSet<ShardId>,
     export: Export,
+    /// The pages of the few objects that were asked for ahead of the others.
+    pub ahead: Vec<Exported>,
 }
 
 impl<'a> Cut<'a> {
     pub async fn at(reader: &'a Reader, at: Moment, filter: Filter) -> Result<Self> {
-        Self::without(reader, BTreeSet::new(), at, filter).await
+        Self::without(reader, BTreeSet::new(), at, filter, &[]).await
     }
 
-    /// One cut of all other shards, as a partial export of a live cluster is.
+    /// One cut of all other shards, as a partial export of a live cluster is. The objects that `ahead`
+    /// admits are read at once, and kept in memory.
     pub async fn without(
         reader: &'a Reader,
         missing: BTreeSet<ShardId>,
         at: Moment,
         filter: Filter,
+        ahead: &[Filter],
     ) -> Result<Self> {
         let stamp = reader.stamp(at).await?;
         let charter = reader.plan_all_but(&missing, stamp).await?;
-        let spaces = Spaces::These(spaces_between_objects().into());
+        let prefixes = ahead.iter().map(Filter::prefix).collect();
+        let spaces = Spaces::TheseAndUnder(spaces_between_objects().into(), prefixes);
         let load = async |&shard| anyhow::Ok((shard, reader.load(shard, stamp, &spaces).await?.0));
         let loads = stream::iter(&charter.shards).map(load).buffer_unordered(SHARDS_AT_ONCE);
         let mut views: BTreeMap<_, _> = loads.try_collect().await?;
@@ -53,16 +58,30 @@ impl<'a> Cut<'a> {
                 views.entry(shard).or_insert_with(|| empty(shard));
             }
         }
-        let mut export = Export::new(views.keys().copied(), filter).without(missing);
-        for _round_before_the_objects in 0..2 {
-            for (&shard, view) in &views {
-                while let Some(query) = export.query(shard) {
-                    assert!(export.on_answer(shard, query.answer(view))?.is_empty());
+        let mut pages = Vec::new();
+        let mut after_rounds = |rounds, filter| {
+            let mut export = Export::new(views.keys().copied(), filter).without(missing.clone());
+            for _ in 0..rounds {
+                for (&shard, view) in &views {
+                    while let Some(query) = export.query(shard) {
+                        pages.extend(export.on_answer(shard, query.answer(view))?);
+                    }
                 }
+                export.next_round();
             }
-            export.next_round();
-        }
-        Ok(Self { reader, stamp, charter, shards: views.into_keys().collect(), export })
+            anyhow::Ok(export)
+        };
+        // The third round reads the objects.
+        ahead.iter().try_for_each(|it| after_rounds(3, it.clone()).map(drop))?;
+        let export = after_rounds(2, filter)?;
+        Ok(Self {
+            reader,
+            stamp,
+            charter,
+            shards: views.into_keys().collect(),
+            export,
+            ahead: pages,
+        })
     }
 
     pub fn version_floor(&self) -> Version {
@@ -89,7 +108,7 @@ impl<'a> Cut<'a> {
         self,
         mut take: impl AsyncFnMut(Exported) -> Result<()>,
     ) -> Result<(u64, BTreeSet<Doubt>)> {
-        let Self { reader, stamp, charter, shards, mut export } = self;
+        let Self { reader, stamp, charter, shards, mut export, .. } = self;
         let load = async |shard| match charter.shards.contains(&shard) {
             true => anyhow::Ok((shard, reader.load(shard, stamp, &Spaces::Objects).await?.0)),
             false => Ok((shard, empty(shard))),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, ShardId};
@@ -61,6 +62,8 @@ pub enum Unrestorable {
 #[derive(Clone)]
 pub(crate) enum Spaces {
     These(Arc<[Space]>),
+    /// Also those of the objects whose keys start with any of the prefixes.
+    TheseAndUnder(Arc<[Space]>, Arc<[Bytes]>),
     Objects,
 }
 
@@ -68,6 +71,12 @@ impl Spaces {
     fn has_any_between(&self, first: &[u8], last: &[u8]) -> bool {
         match self {
             Self::These(spaces) => spaces.iter().any(|it| (first..=last).contains(&&*it.0)),
+            Self::TheseAndUnder(spaces, prefixes) => {
+                let overlaps =
+                    |it: &Bytes| first.starts_with(it) || (first..=last).contains(&&**it);
+                prefixes.iter().any(overlaps)
+                    || Self::These(spaces.clone()).has_any_between(first, last)
+            }
             Self::Objects => (first.first()..=last.first()).contains(&Some(&ObjectKey::TAG)),
         }
     }
@@ -75,6 +84,10 @@ impl Spaces {
     fn has(&self, space: &[u8]) -> bool {
         match self {
             Self::These(spaces) => spaces.iter().any(|it| *it.0 == *space),
+            Self::TheseAndUnder(spaces, prefixes) => {
+                spaces.iter().any(|it| *it.0 == *space)
+                    || prefixes.iter().any(|it| space.starts_with(it))
+            }
             Self::Objects => space.first() == Some(&ObjectKey::TAG),
         }
     }

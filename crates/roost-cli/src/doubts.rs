@@ -41,6 +41,24 @@ pub enum Doubt {
     Repeats,
     /// A restored tenant lacks some of its file
     UnfinishedImport,
+    /// A file has work that a block has kept, and not the block
+    BlockedWork,
+    /// An import would delete objects that have schedules, and data or work
+    ScheduledObjects,
+    /// Nodes that may be running have not heard that a tenant is shut
+    SilentNodes,
+    /// A restored tenant had a continuous backup, and has none
+    NoBackup,
+    /// A restored tenant had a release, and has none
+    NoRelease,
+    /// A restored tenant lacks keys or key sets that it had
+    MissingKeys,
+    /// A restored tenant lacks secrets that it had
+    MissingSecrets,
+    /// A restored tenant lacks settings or quotas that it had
+    MissingSettings,
+    /// An export does not say all that its tenant had besides objects
+    UnknownSetup,
 }
 
 impl Display for Doubt {

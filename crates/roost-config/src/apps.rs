@@ -49,9 +49,6 @@ pub struct TenantApp {
     /// By the id of each release above: its last deploy or rollback, if that has said whose it was.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub authors: BTreeMap<String, Author>,
-    /// Its release has come ahead of its objects, so its schedules must make none yet.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub awaits_import: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,7 +104,7 @@ pub struct Deploy {
     /// That node fills this in too. From wire version 8 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub author: Option<Author>,
-    /// An import makes it, and has yet to shut the tenant. From wire version 8 on.
+    /// An import of 0.5.0 makes it, and has yet to shut the tenant. No node takes such a deploy now.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub precedes_import: bool,
 }
@@ -211,7 +208,6 @@ impl TenantApp {
             self.shapes.deploy(description)?;
         }
         self.past_spans.extend(ends);
-        self.awaits_import = deploy.precedes_import;
         self.trial = None;
         if *percent < 100 {
             let live = self.live.as_ref().context("the first release needs all objects")?;

@@ -35,7 +35,7 @@ pub const DEFAULT_AUDIENCE: &str = "roost";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterConfig {
-    format: ConfigFormat,
+    pub(super) format: ConfigFormat,
     /// Random. Every certificate names it.
     pub id: String,
     pub mode: Mode,
@@ -63,8 +63,8 @@ pub struct ClusterConfig {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub apps: BTreeMap<String, TenantApp>,
     #[serde(rename = "amendments")]
-    changes: Vec<ConfigChange>,
-    lost: BTreeSet<NodeId>,
+    pub(super) changes: Vec<ConfigChange>,
+    pub(super) lost: BTreeSet<NodeId>,
 }
 
 /// Fixed at founding: no change or setting can open a production cluster.
@@ -173,7 +173,7 @@ pub enum ConfigChange {
     RecordDeploy(Description),
     /// The details of a build that was recorded by its manifest alone.
     RecordRunning(Description),
-    /// Before an import's first object.
+    /// Before all that an import brings, and after its tenants are shut.
     BeginImport(ImportedFile),
     /// An import has left no id partly imported, or the operator has given it up.
     EndImport {
@@ -514,15 +514,10 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
-            ConfigChange::BeginImport(file) => {
-                ensure!(
-                    self.unfinished_imports_beside(file).is_empty(),
-                    "an import of another export has not ended, or has left objects out"
-                );
-                // Its tenants are shut by now.
-                let shut = self.apps.iter_mut().filter(|it| self.map.refuses_clients(it.0));
-                shut.for_each(|(_, app)| app.awaits_import = false);
-            }
+            ConfigChange::BeginImport(file) => ensure!(
+                self.unfinished_imports_beside(file).is_empty(),
+                "an import of another export has not ended, or has left objects out"
+            ),
             ConfigChange::Backup(change) => self.check_backup_change(change)?,
             ConfigChange::EndImport { .. } => {}
             ConfigChange::Retire(name) => {
@@ -598,14 +593,14 @@ impl ClusterConfig {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use roost_core::cluster::Topology;
 
     use super::*;
 
     use crate::{Bundle, Deploy, FileHash};
 
-    fn founding() -> ClusterConfig {
+    pub(crate) fn founding() -> ClusterConfig {
         let topology = Topology::parse(include_str!("../../../topologies/world-10.json"));
         let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
         let map = ClusterMap::found(&topology.unwrap(), 1);

@@ -10,7 +10,7 @@ use roost_core::cluster::{MapChange, Restored};
 use roost_core::owner::backup::FileId;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterConfig, ConfigChange};
+use super::{AppChange, ClusterConfig, ConfigChange};
 
 /// An export, and the ids that its import may fill.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct ImportedFile {
     pub id: FileId,
     /// The time of its cut, by which an operator can find it.
     pub began: String,
+    /// Those with objects in it, and any other that is shut for it.
     pub tenants: BTreeSet<String>,
     pub only_class: Option<String>,
 }
@@ -40,7 +41,7 @@ impl ImportedFile {
         self.tenants.contains(tenant) && self.only_class.as_ref().is_none_or(|only| only == class)
     }
 
-    fn overlaps(&self, other: &Self) -> bool {
+    pub(super) fn overlaps(&self, other: &Self) -> bool {
         let classes = self.only_class.as_ref().zip(other.only_class.as_ref());
         !self.tenants.is_disjoint(&other.tenants) && classes.is_none_or(|(a, b)| a == b)
     }
@@ -65,7 +66,7 @@ impl ClusterConfig {
         self.map.restored_tenants().filter(|(name, _)| self.tenants.contains_key(*name))
     }
 
-    /// A tenant is shut from before the first object of a whole file until after the last.
+    /// A tenant is shut from before all that a whole file brings until after its last object.
     pub(super) fn check_restore(&self, change: &ConfigChange) -> Result<()> {
         match change {
             ConfigChange::BeginImport(file) if file.only_class.is_none() => {
@@ -76,6 +77,10 @@ impl ClusterConfig {
                     "the file's tenants are not shut: run this release's `roost import` again"
                 );
             }
+            ConfigChange::App { change: AppChange::Deploy(deploy), .. } => ensure!(
+                !deploy.precedes_import,
+                "the app would serve before its objects are in: use this release's `roost import`"
+            ),
             ConfigChange::Map(MapChange::Restore { tenant, stage }) => {
                 ensure!(
                     matches!(stage, Some(Restored::Shut { .. }))

@@ -168,6 +168,10 @@ impl Owner<'_> {
             return Some(Problem::Unavailable);
         }
         let call = request.operation.call()?;
+        // Such as a late order to set a schedule, which would put an object in the import's way.
+        if request.caller == Caller::Itself && self.txn.cx.map.is_shut(object.key.tenant()) {
+            return Some(Problem::Unavailable);
+        }
         if !object.can_run() {
             return Some(if object.awaits_rows() {
                 Problem::Unavailable

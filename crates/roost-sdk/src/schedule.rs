@@ -20,7 +20,7 @@ use crate::state::Draft;
 use crate::{Failure, Priority, Timestamp};
 
 /// No method of a tenant's can have this name.
-const METHOD: &str = "~schedule";
+pub const METHOD: &str = "~schedule";
 
 pub struct Schedule {
     /// Of the object whose method is called.

@@ -139,7 +139,6 @@ impl Rollout<'_> {
     fn change(&self, config: &ClusterConfig, description: &Description) -> Result<AppChange> {
         let Self { tenant, ref bundle, percent, purpose } = *self;
         let is_rollback = purpose == Purpose::Rollback;
-        let precedes_import = purpose == Purpose::Import && !config.map.refuses_clients(tenant);
         let TenantApp { deploy: after, shapes, .. } =
             config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
@@ -153,7 +152,7 @@ impl Rollout<'_> {
                     is_rollback,
                     ends,
                     author: None,
-                    precedes_import,
+                    precedes_import: false,
                 }
                 .into(),
             )

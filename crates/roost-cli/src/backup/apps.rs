@@ -149,7 +149,11 @@ pub fn shapes_alone(config: &ClusterConfig) -> ExportedApps {
 pub fn retire_in(apps: &mut ExportedApps, options: &Options) -> Options {
     let mut rest = options.clone();
     rest.retire.retain(|name| {
-        apps.values_mut().map(|it| it.shapes.retire(name)).filter(|&it| it).count() == 0
+        apps.values_mut()
+            .map(|it| super::shapes::retire(&mut it.shapes, name))
+            .filter(|&it| it)
+            .count()
+            == 0
     });
     rest
 }
@@ -167,33 +171,49 @@ pub fn check_compiled_in(
     })
 }
 
+/// Fails if [`restore`] would.
+pub async fn check(
+    remote: &Remote,
+    apps: &ExportedApps,
+    cut: Timestamp,
+    options: &Options,
+) -> Result<()> {
+    for (tenant, app) in apps {
+        if let (Some(rollout), _) =
+            rehearse(remote, tenant, app, cut).await.with_context(|| cannot_restore(tenant))?
+            && options.dry_run
+        {
+            println!("Would deploy the release {} for `{tenant}`.", rollout.bundle.id());
+        }
+    }
+    Ok(())
+}
+
+fn cannot_restore(tenant: &str) -> String {
+    format!("cannot restore the app of `{tenant}`")
+}
+
 /// Deploys the file's release for each tenant that has none, and holds every other to the file's shapes.
-/// It changes no app unless all would be taken.
 pub async fn restore(
     remote: &mut Remote,
     apps: &ExportedApps,
     cut: Timestamp,
     options: &Options,
 ) -> Result<()> {
-    let mut rollouts = Vec::new();
     for (tenant, app) in apps {
-        let rollout = rehearse(remote, tenant, app, cut).await;
-        rollouts.push(rollout.with_context(|| format!("cannot restore the app of `{tenant}`"))?);
-    }
-    for ((tenant, app), (rollout, spans_change)) in apps.iter().zip(rollouts) {
+        let rehearsed = rehearse(remote, tenant, app, cut).await;
+        let (rollout, spans_change) = rehearsed.with_context(|| cannot_restore(tenant))?;
         let mut deployed = None;
         if let Some(rollout) = rollout {
             let id = rollout.bundle.id();
-            if options.dry_run {
-                println!("Would deploy the release {id} for `{tenant}`.");
-                continue;
-            }
             deployed = Some(rollout.carry_out(remote).await?);
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
+        // A deploy is not in this command's list of changes, which says what releases have had.
+        remote.config = remote.agreed_config().await?;
         admit(remote, tenant, app.shapes.clone(), options).await?;
         let is_stopped = Rollout::live_has_old_sdk(remote, tenant).await;
-        if let Some(change) = spans_change.filter(|_| !options.dry_run) {
+        if let Some(change) = spans_change {
             let behind = changes::make(remote, tenant, change).await?;
             if !is_stopped {
                 require_silent(remote, behind).await?;
@@ -275,9 +295,25 @@ pub async fn admit(
     options: &Options,
 ) -> Result<()> {
     let contested = class_names::contested(&remote.config, tenant, shapes.all_class_names());
-    let change = shapes_change(remote, remote.config.clone(), tenant, shapes).await?;
-    let Some(change) = change.filter(|_| !options.dry_run) else { return Ok(()) };
-    class_names::take(remote, tenant, &contested, async |it| it.propose(change).await).await
+    let change = shapes_change(remote, remote.config.clone(), tenant, shapes.clone()).await?;
+    if options.dry_run {
+        return Ok(());
+    }
+    if let Some(change) = change {
+        class_names::take(remote, tenant, &contested, async |it| it.propose(change).await).await?;
+    }
+    let releases = remote.config.changes_after(0).iter().filter_map(|change| match change {
+        ConfigChange::App { tenant: its, change: AppChange::Deploy(it) } if its == tenant => {
+            it.description.as_ref()
+        }
+        _ => None,
+    });
+    for path in shapes.arguments_retired_beside(releases) {
+        if remote.config.apps.get(tenant).is_some_and(|it| it.shapes.requires_argument(&path)) {
+            changes::make(remote, tenant, AppChange::Retire(path)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// The change that adds the shapes to `config`, unless it has them. Fails if that would be refused.

@@ -14,6 +14,8 @@ pub struct Contents {
     pub classes: BTreeSet<String>,
     pub tenant_classes: BTreeSet<(String, String)>,
     pub has_work: bool,
+    /// An object with work that a block has kept.
+    pub first_blocked: Option<Name>,
     pub open_asks: OpenAsks,
     /// The sum of the digests of the objects' names, which does not depend on their order.
     names: u128,
@@ -30,6 +32,9 @@ enum Confinement {
 impl Contents {
     pub fn add(&mut self, mut record: Record) {
         self.has_work = self.has_work || record.has_work();
+        if self.first_blocked.is_none() && record.has_blocked_work() {
+            self.first_blocked = Some(record.name.clone());
+        }
         record.add_asks_to(&mut self.open_asks);
         if !record.page.first {
             return;

@@ -19,7 +19,8 @@ use super::draft::Draft;
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
-use super::{export_past, export_set_aside};
+use super::surroundings::{self, Surroundings};
+use super::{export_past, export_set_aside, since};
 use crate::doubts::Doubts;
 use crate::objects::check_filter;
 use crate::output::printable;
@@ -162,23 +163,22 @@ async fn write(
     let remote = &cut.shards.remote;
     let download = async |bundle: &Bundle| crate::apps::download(remote, bundle).await;
     let apps = super::apps::gather(&remote.config, &filter, !missing.is_empty(), download).await?;
-    let reading = Reading {
-        cut,
-        erased,
-        shards: cut.shards.ids(),
-        export: RefCell::new(
-            Export::new(cut.shards.ids(), filter.clone()).without(missing.shards.clone()),
-        ),
-    };
-    reading.round(None).await?;
-    reading.export.borrow_mut().next_round();
-    reading.round(None).await?;
+    let mut own = Vec::new();
+    for filter in surroundings::own_objects() {
+        own.extend(Reading::begin(cut, erased, filter).await?.all_in_memory().await?);
+    }
+    let folders = Some(surroundings::ask_folders(remote).await);
+    let surroundings =
+        Surroundings::of_cut(&remote.config, &filter, (own, &missing.shards), folders);
+    let reading = Reading::begin(cut, erased, filter.clone()).await?;
     let moved_there = reading.export.borrow().copied_to_missing().map(Into::into).collect();
     let partial = Partial { missing: missing.clone(), only_tenant, moved_there };
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, &filter);
     let mut header = if missing.is_empty() { header } else { header.marked(partial) };
-    header.apps = apps;
+    (header.apps, header.surroundings) = (apps, surroundings);
+    // The cluster's clocks may all be ahead.
+    header.tenants.values_mut().for_each(|it| *it = since::before(cut.asked_at).min(*it));
     let began = header.began.clone();
     let (output, written) = Output::begin(sink, header, progress);
     let read = async {
@@ -212,7 +212,42 @@ struct Reading<'a> {
     export: RefCell<Export>,
 }
 
-impl Reading<'_> {
+impl<'a> Reading<'a> {
+    /// Reads all that lies between the objects.
+    async fn begin(cut: &'a Cut, erased: &'a ErasedIds, filter: Filter) -> Result<Self> {
+        let export =
+            Export::new(cut.shards.ids(), filter).without(cut.shards.missing.shards.clone());
+        let this = Self { cut, erased, shards: cut.shards.ids(), export: export.into() };
+        this.round(None).await?;
+        this.export.borrow_mut().next_round();
+        this.round(None).await?;
+        Ok(this)
+    }
+
+    async fn all_in_memory(self) -> Result<Vec<Exported>> {
+        self.export.borrow_mut().next_round();
+        let read = async |&shard: &ShardId| {
+            let mut all = Vec::new();
+            while let Some(pages) = self.next_pages(shard).await? {
+                all.extend(pages);
+            }
+            anyhow::Ok(all)
+        };
+        stream::iter(&self.shards)
+            .map(read)
+            .buffer_unordered(super::BATCHES_AT_ONCE)
+            .try_concat()
+            .await
+    }
+
+    /// `None` once the shard's part of the round is over.
+    async fn next_pages(&self, shard: ShardId) -> Result<Option<Vec<Exported>>> {
+        let Some(query) = self.export.borrow().query(shard) else { return Ok(None) };
+        let answer = self.cut.shards.read(shard, self.cut.epoch, query).await;
+        let answer = answer.context("no member that keeps the cut is left; export again")?;
+        Ok(Some(self.export.borrow_mut().on_answer(shard, answer)?))
+    }
+
     async fn round(&self, output: Option<&Output>) -> Result<()> {
         let reads = stream::iter(&self.shards).map(|&shard| self.shard(shard, output));
         reads.buffer_unordered(super::BATCHES_AT_ONCE).try_collect().await
@@ -220,14 +255,8 @@ impl Reading<'_> {
 
     /// Asks for more only once the output has taken the last answer.
     async fn shard(&self, shard: ShardId, output: Option<&Output>) -> Result<()> {
-        let Cut { shards, epoch, .. } = self.cut;
-        let (next_query, mut object) =
-            (|| self.export.borrow().query(shard), OpenObject::default());
-        let mut has_begun = false;
-        while let Some(query) = next_query() {
-            let answer = shards.read(shard, *epoch, query).await;
-            let answer = answer.context("no member that keeps the cut is left; export again")?;
-            let pages = self.export.borrow_mut().on_answer(shard, answer)?;
+        let (mut object, mut has_begun) = (OpenObject::default(), false);
+        while let Some(pages) = self.next_pages(shard).await? {
             for record in self.records(pages, &mut has_begun) {
                 object.pass(record, output.expect("only the last round reads objects")).await?;
             }

@@ -18,6 +18,7 @@ use super::continuous::{
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
+use super::surroundings::{self, Surroundings};
 use crate::apps::Files;
 use crate::doubts::{Doubt, Doubts};
 use crate::status::Outage;
@@ -86,7 +87,8 @@ pub async fn write(
 ) -> Result<()> {
     let Extent { at, ref missing, lacks_writes_until, .. } = extent;
     let progress = Progress::new("Exported", None);
-    let cut = Cut::without(reader, missing.clone(), at, filter.clone()).await?;
+    let own = surroundings::own_objects();
+    let mut cut = Cut::without(reader, missing.clone(), at, filter.clone(), &own).await?;
     let config = config_of(&cut.charter)?;
     check_filter(&config, &filter)?;
     check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
@@ -104,6 +106,8 @@ pub async fn write(
         let only_tenant = filter.tenant.clone();
         header = header.marked(Partial { missing: missing.clone(), only_tenant, moved_there });
     }
+    let own = (std::mem::take(&mut cut.ahead), &missing.shards);
+    header.surroundings = Surroundings::of_cut(&config, &filter, own, None);
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
     header.apps = super::apps::gather(&config, &filter, !missing.is_empty(), release).await?;
 

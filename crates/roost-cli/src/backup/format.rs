@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::apps::ExportedApps;
 use super::contents::Contents;
+use super::since;
+use super::surroundings::Surroundings;
 use crate::operator::hex;
 use crate::status::Outage;
 
@@ -47,6 +49,9 @@ pub struct Header {
     /// its effects did, which is before the cut if an earlier restore has yet to be reconciled.
     #[serde(default)]
     pub tenants: BTreeMap<String, Timestamp>,
+    /// From release 0.6.0 on.
+    #[serde(default)]
+    pub surroundings: Surroundings,
     /// The only class that was exported.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only_class: Option<String>,
@@ -78,7 +83,8 @@ impl Header {
         version_floor: Version,
         filter: &Filter,
     ) -> Self {
-        let since = |name| config.map.restored(name).and_then(Restored::since).unwrap_or(time);
+        let unreconciled = |name| config.map.restored(name).and_then(Restored::since);
+        let since = |name| unreconciled(name).unwrap_or(since::before(time));
         let is_exported = |name: &&String| filter.tenant.as_ref().is_none_or(|it| it == *name);
         let tenants = config.tenants.keys().filter(is_exported);
         let tenants = tenants.map(|name| (name.clone(), since(name))).collect();
@@ -93,6 +99,7 @@ impl Header {
             shapes: Some(config.shapes_in_use()),
             apps: ExportedApps::new(),
             tenants,
+            surroundings: Surroundings::default(),
             all_classes: filter.class.is_none(),
             only_class: filter.class.clone(),
             partial: None,

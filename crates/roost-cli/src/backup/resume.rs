@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use roost_backup::Moment;
 use roost_client::{Client, Method, Target};
-use roost_config::{ConfigChange, ImportOutcome, ImportedFile};
+use roost_config::{ConfigChange, ImportOutcome, Restore};
 use roost_core::cluster::{MapChange, Restored};
 use roost_core::time::Timestamp;
 use roost_node::admin::reconciling::{Hook, HookCall, Plan};
@@ -15,7 +16,10 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use tokio::time::Instant;
 
+use super::occupancy::partly_imported;
+use super::own_state::OwnState;
 use super::shards::PAUSE;
+use super::{readiness, since};
 use crate::doubts::{Doubt, Doubts};
 use crate::operator::random_bytes;
 use crate::output::{self, printable};
@@ -34,6 +38,10 @@ pub struct Args {
     /// Open an app that has effects and no `after_restore`, as `--accept repeats` does
     #[arg(long)]
     accept_repeats: bool,
+    /// A time before the export, such as 2027-01-05T09:30:00Z, for `after_restore`. Needed if the old
+    /// cluster's clocks were ahead
+    #[arg(long, value_name = "TIME")]
+    since: Option<Moment>,
     /// More arguments for `after_restore`, as a JSON object
     #[arg(long, value_name = "JSON", value_parser = parse_object, default_value = "{}")]
     args: Map<String, Value>,
@@ -45,30 +53,70 @@ fn parse_object(json: &str) -> Result<Map<String, Value>, serde_json::Error> {
 
 pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target.clone()).await?;
+    ensure!(
+        remote.config.has_had_restore(),
+        "nothing has been imported into this cluster. Run `roost import` until it succeeds"
+    );
     let tenants = choose_tenants(&remote, &args)?;
     if tenants.is_empty() {
         return output::print(&"No tenant is shut.\n");
     }
-    for tenant in tenants {
-        resume(&mut remote, tenant, &args, doubts).await?;
+    let (own, mut openings) = (OwnState::of(&remote).await?, Vec::new());
+    for tenant in &tenants {
+        openings.push(prepare(&remote, &own, tenant, &args, doubts).await?);
+    }
+    doubts.settle()?;
+    for (tenant, opening) in tenants.iter().zip(openings) {
+        if let Some(opening) = opening {
+            open(&mut remote, &own, tenant, opening, &args).await?;
+        }
+        output::print(&format_args!("The tenant `{tenant}` is open.\n"))?;
     }
     Ok(())
 }
 
-async fn resume(remote: &mut Remote, tenant: String, args: &Args, doubts: &Doubts) -> Result<()> {
-    let Some(stage) = remote.config.map.restored(&tenant) else {
-        return output::print(&format_args!("The tenant `{tenant}` is open.\n"));
+struct Opening {
+    since: Timestamp,
+    hooks: Vec<Hook>,
+    /// What an unfinished import has left of some objects, which would never answer.
+    leftovers: Vec<Name>,
+    /// The state that the doubts were about.
+    restore: Restore,
+}
+
+/// Raises every doubt about the tenant, and changes nothing. `None` if it is open.
+async fn prepare(
+    remote: &Remote,
+    own: &OwnState,
+    tenant: &str,
+    args: &Args,
+    doubts: &Doubts,
+) -> Result<Option<Opening>> {
+    let config = &remote.config;
+    let Some((stage, restore)) = config.map.restored(tenant).zip(config.restore_of(tenant)) else {
+        return Ok(None);
     };
-    let since = stage.since().with_context(|| stage.advice(&tenant))?;
-    let unfinished = remote.config.unfinished_imports_into(&tenant);
-    for ImportedFile { began, .. } in &unfinished {
-        let reason = format!(
-            "the import of the export of {began} has not ended, or has left objects out. Run it until all are in"
-        );
-        doubts.raise(Doubt::UnfinishedImport, reason);
+    let mut since = stage.since().with_context(|| stage.advice(tenant))?;
+    let plan: Plan = ask(&remote.client()?, "/v1/admin/reconciling/plan", &tenant).await?;
+    match args.since.map(Moment::timestamp) {
+        Some(given) if since == since::UNKNOWN || given <= since => since = given,
+        Some(_) => bail!(
+            "requests were lost from {} on, so `--since` can be no later",
+            output::date(since)
+        ),
+        None => ensure!(
+            since != since::UNKNOWN
+                || !plan.hooks.iter().any(|it| it.arguments.iter().any(|it| it == "since")),
+            "the old cluster's clocks were ahead, so the file does not say from when requests were lost. \
+             Add `--since TIME`, with a true time before the export"
+        ),
     }
-    let client = remote.client()?;
-    let plan: Plan = ask(&client, "/v1/admin/reconciling/plan", &tenant).await?;
+    let leftovers = match restore {
+        Restore::Filling(_) => partly_imported(remote, own, tenant).await?,
+        _ => Vec::new(),
+    };
+    readiness::doubt_import(tenant, &restore, &leftovers, doubts);
+    readiness::doubt_setup(remote, own, tenant, doubts).await?;
     for name in args.args.keys() {
         let is_taken = plan.hooks.iter().any(|hook| hook.arguments.contains(name));
         ensure!(is_taken, "no `after_restore` of `{tenant}` has the argument {name:?}");
@@ -82,21 +130,39 @@ async fn resume(remote: &mut Remote, tenant: String, args: &Args, doubts: &Doubt
         );
         doubts.raise(Doubt::Repeats, reason);
     }
-    doubts.settle()?;
-    for file in unfinished {
+    Ok(Some(Opening { since, hooks: plan.hooks, leftovers, restore }))
+}
+
+async fn open(
+    remote: &mut Remote,
+    own: &OwnState,
+    tenant: &str,
+    Opening { since, hooks, leftovers, restore }: Opening,
+    args: &Args,
+) -> Result<()> {
+    ensure!(
+        remote.config.restore_of(tenant) == Some(restore),
+        "an import into `{tenant}` has gone on meanwhile; run this again"
+    );
+    for name in &leftovers {
+        own.clear(name).await?;
+        output::print(&format_args!("Not restored: {}\n", printable(&name.to_string())))?;
+    }
+    // The file's other tenants stay unfinished, and another run of it goes on with those.
+    for file in remote.config.unfinished_imports_into(tenant) {
         let outcome = ImportOutcome::Abandoned;
         remote.propose(ConfigChange::EndImport { file: file.id, outcome }).await?;
     }
-    if stage == (Restored::Shut { since }) {
-        set_stage(remote, &tenant, Some(Restored::Reconciling { since })).await?;
+    if remote.config.map.is_shut(tenant) {
+        set_stage(remote, tenant, Some(Restored::Reconciling { since })).await?;
     }
-    for hook in plan.hooks {
-        reconcile(&client, &tenant, hook, since, &args.args).await.with_context(|| {
+    let client = remote.client()?;
+    for hook in hooks {
+        reconcile(&client, tenant, hook, since, &args.args).await.with_context(|| {
             format!("`{tenant}` runs its effects, but stays shut until `roost resume` succeeds")
         })?;
     }
-    set_stage(remote, &tenant, None).await?;
-    output::print(&format_args!("The tenant `{tenant}` is open.\n"))
+    set_stage(remote, tenant, None).await
 }
 
 /// The operator's word is about one old cluster, and arguments are for one tenant's app.

@@ -21,16 +21,35 @@ pub async fn admit(
     let retired = &options.retire;
     for name in retired {
         ensure!(
-            shapes.retire(name),
+            retire(&mut shapes, name),
             "the file has no field, property, method or effect named {name:?}"
         );
     }
     spare_hidden_members(remote, &mut shapes, retired).await?;
     let with_the_file = with_file(&remote.config.shapes, &shapes)?;
-    if options.dry_run || with_the_file == remote.config.shapes {
+    if options.dry_run {
         return Ok(());
     }
-    remote.propose(ConfigChange::RecordImport(shapes)).await
+    if with_the_file != remote.config.shapes {
+        remote.propose(ConfigChange::RecordImport(shapes.clone())).await?;
+    }
+    let builds = remote.config.changes_after(0).iter().filter_map(|change| match change {
+        ConfigChange::RecordDeploy(build) | ConfigChange::RecordRunning(build) => Some(build),
+        _ => None,
+    });
+    for path in shapes.arguments_retired_beside(builds) {
+        if remote.config.shapes.requires_argument(&path) {
+            remote.propose(ConfigChange::Retire(path)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// As `roost retire` would have in the file's cluster. Returns whether the record has such a thing.
+pub fn retire(shapes: &mut ShapeRecord, name: &str) -> bool {
+    let is_known = shapes.retire(name);
+    shapes.let_work_drop(name);
+    is_known
 }
 
 /// A file of a lower schema leaves no trace in the record, so no node would get to check it.

@@ -13,7 +13,7 @@ use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_config::{ClusterConfig, ConfigChange, ConfigVersion, Mode};
-use roost_core::codec::OLDEST_WIRE_VERSION;
+use roost_core::codec::{OLDEST_WIRE_VERSION, WIRE_VERSION};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::{Proposal, addressed_to};
 use roost_node::control::NodeReport;
@@ -199,6 +199,22 @@ impl Remote {
     pub fn client(&self) -> Result<Client> {
         let urls = self.config.nodes().map(|node| &self.config.addresses_of(node).url);
         Ok(self.target.client(self.target.url.iter().chain(urls)).build()?)
+    }
+
+    /// As [`Self::client`], of the nodes that run this release.
+    pub async fn client_of_upgraded(&self) -> Result<Client> {
+        if self.config.map.wire_9_in_force() {
+            return self.client();
+        }
+        let mut reports = self.reports_of(self.config.nodes()).await;
+        reports
+            .retain(|(_, report)| report.as_ref().is_ok_and(|it| it.wire.newest >= WIRE_VERSION));
+        ensure!(
+            !reports.is_empty(),
+            "no node that answers runs this release. Upgrade one, or use the command of theirs"
+        );
+        let urls = reports.iter().map(|&(node, _)| &self.config.addresses_of(node).url);
+        Ok(self.target.client(urls).build()?)
     }
 
     /// A client of a node that has answered.

@@ -138,7 +138,12 @@ impl Status {
                 .collect(),
             findings: findings(remote, survey),
             advice: (partitions.iter().map(Partition::advice))
-                .chain(remote.config.restored_tenants().map(|(name, it)| it.advice(name)))
+                .chain(
+                    remote
+                        .config
+                        .restored_tenants()
+                        .filter_map(|(name, _)| remote.config.advice_on_restore(name)),
+                )
                 .chain(advice_on_fence(remote, survey))
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(crate::accept_time::Troubles::of(survey.answers()).advice())

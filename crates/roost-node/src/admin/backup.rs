@@ -5,14 +5,13 @@ use std::convert::Infallible;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use roost_config::SYSTEM_TENANT;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, ObjectKey, SiteId};
-use roost_core::owner::Inspection;
 use roost_core::owner::backup::{
-    Exported, FileId, ObjectPage, OpenAsks, PageNumber, WorkFilter, first_life_row, is_key,
-    is_work, with_short_errors,
+    Exported, FileId, ObjectPage, OpenAsks, PageNumber, WorkFilter, first_life_row,
+    is_blocked_work, is_key, is_work, with_short_errors,
 };
 use roost_core::request::{Operation, Placement, ReplacementStep, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
@@ -27,7 +26,7 @@ use crate::reply::{Problem, Response, json};
 const ASKS_PER_PAGE: usize = 512;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
-const OBJECTS_AT_ONCE: usize = 128;
+pub(super) const OBJECTS_AT_ONCE: usize = 128;
 
 /// A record is a page and one more row, in base64. The largest row is a callback, which holds what
 /// one turn wrote and what another returned.
@@ -100,6 +99,13 @@ impl Record {
 
     pub fn has_work(&self) -> bool {
         self.has_row(is_work)
+    }
+
+    pub fn has_blocked_work(&self) -> bool {
+        self.page.rows.iter().any(|(row, value)| {
+            let value = || STANDARD.decode(value).unwrap_or_default();
+            STANDARD.decode(row).is_ok_and(|row| is_blocked_work(&row, value))
+        })
     }
 
     pub fn add_asks_to(&self, asks: &mut OpenAsks) {
@@ -206,17 +212,6 @@ impl Record {
     }
 }
 
-/// Those of the ids that have data or work, or that an import has claimed.
-pub(super) async fn in_use(node: &Control, names: Vec<Name>) -> Result<Vec<Name>, Problem> {
-    let answers = stream::iter(names).map(|name| async move {
-        let Inspection { exists, importing, has_work, .. } = inspect(node, name.key()?).await?;
-        let is_free = !exists && importing == Some(false) && has_work == Some(false);
-        Ok::<_, Problem>((!is_free).then_some(name))
-    });
-    let answers: Vec<_> = answers.buffered(OBJECTS_AT_ONCE).try_collect().await?;
-    Ok(answers.into_iter().flatten().collect())
-}
-
 /// One request of a command that gives a live object its old data.
 #[derive(Serialize, Deserialize)]
 pub struct PutBackRequest {
@@ -225,7 +220,7 @@ pub struct PutBackRequest {
     pub order: PutBackOrder,
 }
 
-/// `Inspect` is answered with an [`Inspection`], and the others with the object's version.
+/// `Inspect` is answered with an `Inspection`, and the others with the object's version.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PutBackOrder {

@@ -15,6 +15,7 @@ mod fences;
 mod reach;
 pub mod reconciling;
 pub mod releases;
+pub mod restoring;
 mod succession;
 pub mod time;
 
@@ -32,7 +33,8 @@ use serde::{Deserialize, Serialize};
 pub use self::fences::{FenceOrder, FencePlan};
 pub use self::reach::REACH_TIMEOUT;
 use crate::control::{
-    Control, NodeReport, blocks, catalog, drains, ids, key_sets, ledger, report, secrets, shipping,
+    Control, NodeReport, blocks, bookmarks, catalog, drains, ids, key_sets, ledger, report,
+    secrets, shipping,
 };
 use crate::reply::{Methods, Problem, Response, json, parse, unusable};
 
@@ -91,8 +93,20 @@ pub(crate) async fn serve(
         "/v1/admin/confinements" if methods.take(Method::POST) => {
             json(&confinements::read(node, parse(body)?).await?)
         }
+        // For the command of 0.5.0.
         "/v1/admin/in-use" if methods.take(Method::PUT) => {
-            json(&backup::in_use(node, parse(body)?).await?)
+            let uses = restoring::uses(node, parse(body)?).await?;
+            json(&Vec::from_iter(uses.into_iter().map(|(name, _)| name)))
+        }
+        restoring::USES if methods.take(Method::PUT) => {
+            json(&restoring::uses(node, parse(body)?).await?)
+        }
+        restoring::CLEAR if methods.take(Method::PUT) => {
+            json(&restoring::clear(node, parse(body)?).await?)
+        }
+        restoring::BOOKMARK if methods.take(Method::PUT) => {
+            let (tenant, order): (String, _) = parse(body)?;
+            json(&bookmarks::serve(node, (&tenant, ""), order).await?.bookmark)
         }
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)

@@ -1,5 +1,7 @@
-//! Where each run of `roost each` has come to, so that it can go on from any machine.
+//! Where each run of `roost each` has come to, so that it can go on from any machine. Roost's own
+//! tenant keeps its notes for restores in the same way.
 
+use bytes::Bytes;
 use roost_config::SYSTEM_TENANT;
 use roost_core::ids::ObjectKey;
 use roost_core::request::Operation;
@@ -64,6 +66,16 @@ impl KeptBookmark {
             _ => {}
         }
         Ok((self.latest.get(), turn.now()))
+    }
+}
+
+/// The class of the objects, each of whose ids is a tenant, a dot and a name.
+pub const CLASS: &str = KeptBookmark::NAME;
+
+impl Bookmark {
+    /// From the data of its object.
+    pub fn in_rows(rows: &[(Bytes, Bytes)]) -> Option<Self> {
+        serde_json::from_slice(&rows.iter().find(|(row, _)| **row == *b"latest\0")?.1).ok()
     }
 }
 

@@ -11,6 +11,7 @@ pub(crate) mod catch_up;
 pub mod claims;
 mod deploys;
 pub(crate) mod drains;
+pub mod folder_notes;
 pub mod ids;
 mod kept_key_set;
 mod key_age;
@@ -105,6 +106,7 @@ pub(crate) fn start(node: &Control) {
     tokio::spawn(ids::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
+    tokio::spawn(folder_notes::keep_noted(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
     if node.is_open() {
@@ -131,4 +133,16 @@ async fn call_own_object<R: serde::de::DeserializeOwned>(
     let call = Call { method: method.to_owned(), args: args.to_string().into() };
     let (result, _) = Problem::check(node.request(own_request(object, operation(call))).await)?;
     serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_roosts_own_classes_has_its_fate_in_a_restore() {
+        let app = with_system_classes(App::new());
+        let listed = roost_config::OWN_CLASSES.map(|(class, _)| class);
+        assert_eq!(BTreeSet::from_iter(app.classes().map(|it| it.name)), listed.into());
+    }
 }

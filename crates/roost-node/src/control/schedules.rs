@@ -50,7 +50,6 @@ pub(super) async fn keep_set(node: Control) {
 /// An import overwrites no object.
 fn may_run(config: &ClusterConfig, tenant: &str) -> bool {
     config.tenants.contains_key(tenant)
-        && !config.apps[tenant].awaits_import
         && !config.map.refuses_clients(tenant)
 }
 

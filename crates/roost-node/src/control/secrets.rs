@@ -1,4 +1,4 @@
-//! Each tenant's secrets. They are one of Roost's own objects, so no export or listing has them.
+//! Each tenant's secrets. They are one of Roost's own objects, so no export or listing has their values.
 //!
 //! A node keeps them in memory, and reads them again when the configuration says that they have changed.
 //! It runs no handler with ones that it knows to be old.
@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use roost_config::SYSTEM_TENANT;
 use roost_core::ids::ObjectKey;
 use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
-use roost_sdk::{Class, Refusal, Secrets, State, Table, class};
+use roost_sdk::{Class, Key, Refusal, Secrets, State, Table, class};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -79,6 +80,14 @@ pub(crate) async fn set(node: &Control, tenant: &str, order: SecretOrder) -> Res
 /// No call gives the values.
 pub(crate) async fn names(node: &Control, tenant: &str) -> Result<Vec<String>, Problem> {
     Ok(read(node, tenant).await?.into_keys().collect())
+}
+
+/// The class of the objects, each of whose ids is a tenant.
+pub const CLASS: &str = Vault::NAME;
+
+/// From the data of such an object.
+pub fn names_in_rows(rows: &[(Bytes, Bytes)]) -> impl Iterator<Item = String> {
+    rows.iter().filter_map(|(row, _)| String::decode(&mut row.strip_prefix(b"values\0")?))
 }
 
 /// It waits for the cluster only just after a start or a change.

@@ -63,6 +63,7 @@ pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::lives::first_life_row;
 use crate::rows::{AWAITED, FAILED_EFFECTS_ROW, KEY, OnImport, RowKind, TASK, UNSENT, fates_of};
 pub use crate::rows::{FileId, LogPoint, Shipping, StoreSites};
+pub use crate::tasks::is_blocked_work;
 
 /// Of all the rows that an import brings.
 pub fn imported_prefixes() -> impl Iterator<Item = &'static [u8]> {

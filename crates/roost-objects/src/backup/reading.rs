@@ -43,6 +43,12 @@ impl Filter {
             && self.class.as_ref().is_none_or(|wanted| wanted == class)
     }
 
+    /// What the key of each object that it admits starts with.
+    pub fn prefix(&self) -> Bytes {
+        let names = self.tenant.iter().flat_map(|it| [it].into_iter().chain(&self.class));
+        [ObjectKey::TAG].into_iter().chain(names.flat_map(|it| it.bytes().chain(*b"/"))).collect()
+    }
+
     pub(super) fn admits_key(&self, key: &ObjectKey) -> bool {
         self.admits(key.tenant(), key.class())
     }
@@ -77,7 +83,7 @@ pub(super) enum Part {
 
 impl Part {
     pub fn all_objects(filter: Filter) -> Self {
-        let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
+        let from = Bound::Included(Space(filter.prefix()));
         Self::Objects { filter, from, after: None }
     }
 }
@@ -150,9 +156,11 @@ fn read_objects(
     mut from: Bound<Space>,
     mut after: Option<Bytes>,
 ) -> CutAnswer {
-    let (mut found, mut bytes) = (Vec::new(), 0);
+    let (mut found, mut bytes, prefix) = (Vec::new(), 0, filter.prefix());
     while bytes < ANSWER_BYTES {
-        let next = cut.next_known_space(from.as_ref());
+        // The command of 0.5.0 begins before the prefix.
+        let is_past = |space: &Space| space.0 > prefix && !space.0.starts_with(&prefix);
+        let next = cut.next_known_space(from.as_ref()).filter(|it| !is_past(it));
         let Some(object) = next.and_then(|space| ObjectKey::try_from(space.0).ok()) else {
             return CutAnswer { found, rest: None };
         };

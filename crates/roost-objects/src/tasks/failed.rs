@@ -76,6 +76,14 @@ pub fn failed_timer_in(row: &[u8], value: &[u8]) -> Option<FailedWork> {
     (work.kind == Kind::Timer).then_some(work)
 }
 
+/// Whether the exported row is the record of work that a block has kept. Only its error says so.
+pub fn is_blocked_work(row: &[u8], value: impl FnOnce() -> Vec<u8>) -> bool {
+    let is_blocked = |FailedWork { history, .. }| {
+        history.cause == Cause::Crashed && history.error.contains("is blocked")
+    };
+    row.starts_with(RECORD) && codec::decode(&value()).is_ok_and(is_blocked)
+}
+
 impl Tasks<'_, '_> {
     pub fn failed_work(&self, object: &Object, id: u64) -> Option<FailedWork> {
         self.read_if_any_failed(&object.space, &record_row(id))

@@ -53,7 +53,7 @@ pub use self::effect_queue::{
     FirstWait,
 };
 pub use self::effects::EffectRecord;
-pub use self::failed::{failed_timer_in, is_failed_work_row};
+pub use self::failed::{failed_timer_in, is_blocked_work, is_failed_work_row};
 use self::failed_index::FailedIndex;
 pub use self::failed_index::{FailedCounts, objects_with_failed_work};
 pub use self::failed_orders::{FailedPage, FailedReport};

@@ -25,6 +25,20 @@ impl ShapeRecord {
         }
     }
 
+    /// The whole arguments that are retired here, and that none of the builds has.
+    pub fn arguments_retired_beside<'a>(
+        &self,
+        builds: impl IntoIterator<Item = &'a Description>,
+    ) -> BTreeSet<String> {
+        let without = |retired, build: &Description| &retired - &build.argument_paths();
+        builds.into_iter().fold(self.retired_arguments.clone(), without)
+    }
+
+    /// Whether work may have this whole argument, and may not run without it.
+    pub fn requires_argument(&self, path: &str) -> bool {
+        !self.retired_arguments.contains(path) && self.argument_paths().contains(path)
+    }
+
     pub(super) fn argument_paths(&self) -> BTreeSet<String> {
         let described = self.details.iter().flat_map(DetailRecord::argument_paths);
         described.chain(paths_in(&self.classes)).collect()

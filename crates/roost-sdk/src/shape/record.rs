@@ -29,7 +29,7 @@ pub struct ShapeRecord {
     /// data does. Also the notes of those that are back in use: see [`Returns`].
     pub(super) retired: BTreeSet<String>,
     /// The arguments that waiting work may run without. `retired` cannot say that, since it keeps
-    /// one that is in use again. An import brings none, as it may be in use here.
+    /// one that is in use again. An import retires each by a change of its own, unless a build here has had it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) retired_arguments: BTreeSet<String>,
     /// Those of the newest build.

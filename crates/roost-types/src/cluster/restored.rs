@@ -64,6 +64,11 @@ impl ClusterMap {
         self.restored.retain(|name, _| name == tenant);
     }
 
+    /// Whether the tenant's objects may still be coming in.
+    pub fn is_shut(&self, tenant: &str) -> bool {
+        matches!(self.restored(tenant), Some(Restored::Shut { .. }))
+    }
+
     pub fn refuses_clients(&self, tenant: &str) -> bool {
         matches!(self.restored(tenant), Some(Restored::Shut { .. } | Restored::Reconciling { .. }))
             && !Bug::OpenBeforeReconciled.is_planted()

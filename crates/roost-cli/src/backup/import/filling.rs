@@ -46,7 +46,7 @@ impl Filling {
         let partial = partial_header.partial.clone();
         let partial =
             partial.context("the first file is not partial, so it has no gaps to fill")?;
-        let (header, file, Contents { tenants, .. }) = super::whole::open_checked(path)?;
+        let (header, file, Contents { tenants, .. }) = super::source::open_checked(path)?;
         ensure!(header.cluster == partial_header.cluster, "it is an export of another cluster");
         let survivors = Reader::records_of(partial_file)?.map(|it| Ok(digest(&it?.name)));
         let survivors = survivors.collect::<Result<_>>()?;

@@ -27,14 +27,22 @@ use crate::remote::CALLS_AT_ONCE;
 pub struct Forecast<'a> {
     shards: &'a Shards,
     places_anywhere: bool,
+    /// The real run deletes these first.
+    in_the_way: &'a BTreeSet<Name>,
     /// Those that each shard has or would have by now, once it has been asked.
     confinements: BTreeMap<ShardId, BTreeSet<Vec<SiteId>>>,
     leaves_any_out: bool,
 }
 
 impl<'a> Forecast<'a> {
-    pub fn new(shards: &'a Shards, places_anywhere: bool) -> Self {
-        Self { shards, places_anywhere, confinements: BTreeMap::new(), leaves_any_out: false }
+    pub fn new(shards: &'a Shards, places_anywhere: bool, in_the_way: &'a BTreeSet<Name>) -> Self {
+        Self {
+            shards,
+            places_anywhere,
+            in_the_way,
+            confinements: BTreeMap::new(),
+            leaves_any_out: false,
+        }
     }
 
     /// Names each object that would be left out, and says whether all would be in.
@@ -58,8 +66,12 @@ impl<'a> Forecast<'a> {
             |it: &&Record| it.page.first && it.is_constrained() && !self.places_anywhere;
         let mut to_place = Vec::from_iter(batches.iter().flatten().filter(needs_place).cloned());
         let outcomes = try_join_all(batches.into_iter().map(|it| sending.probe(it))).await?;
+        let would_pass = |(name, outcome): &(Name, Imported)| {
+            *outcome == Imported::Done
+                || outcome.is_refused_as("in_use") && self.in_the_way.contains(name)
+        };
         let settled =
-            BTreeMap::from_iter(outcomes.into_iter().flatten().filter(|it| it.1 != Imported::Done));
+            BTreeMap::from_iter(outcomes.into_iter().flatten().filter(|it| !would_pass(it)));
         for (name, outcome) in &settled {
             if let Imported::Failed { detail, .. } = outcome {
                 self.leave_out(name, detail);

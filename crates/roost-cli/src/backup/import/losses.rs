@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::filling::Filling;
+use crate::backup::contents::Contents;
 use crate::backup::format::{Header, Partial};
 use crate::doubts::{Doubt, Doubts};
 use crate::output::printable;
@@ -12,7 +13,16 @@ const NOT_ONE_CUT: &str = "this file is from an earlier release and is not one c
     an effect may run again under a new key. Check the work that was under way when it was taken";
 
 /// What a file from an earlier release does not say.
-pub fn settle_doubts(header: &Header, doubts: &Doubts) -> Result<()> {
+pub fn settle_doubts(header: &Header, contents: &Contents, doubts: &Doubts) -> Result<()> {
+    if let Some(name) =
+        contents.first_blocked.as_ref().filter(|_| header.surroundings.blocks.is_empty())
+    {
+        let reason = format!(
+            "{name} has work that a block has kept, and the file has no blocks. That work runs as soon as \
+             it is in, unless you deploy the app and run `roost block` first"
+        );
+        doubts.raise(Doubt::BlockedWork, reason);
+    }
     if header.cut.is_none() {
         doubts.raise(Doubt::TornCut, NOT_ONE_CUT);
     }

@@ -11,6 +11,7 @@ mod losses;
 mod only;
 mod sending;
 mod shutting;
+mod source;
 mod whole;
 
 use std::path::PathBuf;

@@ -1,58 +1,107 @@
-//! Shuts the tenants that an import restores, before any of their objects is in.
+//! Shuts the tenants that an import restores, before it brings anything of theirs.
 //!
 //! A tenant that is in use is not being restored, and stays in service. Only a file of one class, or one
 //! with nothing but its app, can go into such a tenant.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roost_config::{DEFAULT_TENANT, ImportedFile};
+use futures_util::future::join_all;
+use roost_config::{ClusterConfig, DEFAULT_TENANT, ImportedFile};
 use roost_core::cluster::{MEMBERS, Restored};
+use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
+use tokio::net::TcpStream;
 
-use super::fresh;
 use crate::backup::format::Header;
+use crate::backup::occupancy::Occupancy;
 use crate::backup::resume::set_stage;
+use crate::doubts::{Doubt, Doubts};
+use crate::output::printable;
 use crate::remote::Remote;
 
 const NO_REHEARSAL: &str =
     "the file's tenant runs its effects here, so it cannot be a rehearsal. Use a fresh cluster";
+const REFUSES_WITHIN: Duration = Duration::from_secs(3);
 
-/// Each with the time from which its file says that it must reconcile, if it says.
-pub type Tenants = BTreeMap<String, Option<Timestamp>>;
+pub type Tenants = BTreeSet<String>;
 
 /// Those that the file may restore. One that had no object has still lost all that came after it.
-pub fn tenants_of(remote: &Remote, header: &Header, file: &ImportedFile) -> Tenants {
-    let mut names =
-        Vec::from_iter(file.tenants.iter().chain(header.apps.keys()).map(String::as_str));
+pub fn tenants_of(config: &ClusterConfig, header: &Header, file: &ImportedFile) -> Tenants {
+    let mut names = Tenants::from_iter(file.tenants.iter().chain(header.apps.keys()).cloned());
     if file.only_class.is_none() {
-        names.extend(header.tenants.keys().map(String::as_str));
+        names.extend(header.tenants.keys().cloned());
         // Earlier releases did not name them.
-        names.extend(names.is_empty().then_some(DEFAULT_TENANT));
+        names.extend(names.is_empty().then(|| DEFAULT_TENANT.into()));
     }
-    names.retain(|name| remote.config.require_tenant(name).is_ok());
-    names.into_iter().map(|name| (name.into(), header.tenants.get(name).copied())).collect()
+    names.retain(|name| config.require_tenant(name).is_ok());
+    names
 }
 
-/// Those of the tenants that are to be shut. The cluster must be fresh for the file.
-pub async fn choose(
-    remote: &Remote,
-    tenants: &Tenants,
+/// Whether the tenant is to be shut whatever it holds.
+pub fn is_bound(config: &ClusterConfig, file: &ImportedFile, tenant: &str) -> bool {
+    config.map.is_shut(tenant) || file.only_class.is_none() && file.tenants.contains(tenant)
+}
+
+/// Those of the tenants that are to be shut. It says why any other is not.
+pub fn choose(
+    config: &ClusterConfig,
+    (tenants, occupancy): (&Tenants, &Occupancy),
     file: &ImportedFile,
     is_rehearsal: bool,
 ) -> Result<Tenants> {
-    let mut chosen = Tenants::new();
-    for (tenant, &since) in tenants {
-        let stage = remote.config.map.restored(tenant);
-        let is_whole = file.only_class.is_none() && file.tenants.contains(tenant);
-        let is_shut = matches!(stage, Some(Restored::Shut { .. }));
-        if is_whole || is_shut || !fresh::is_in_use(remote, tenant).await? {
-            chosen.insert(tenant.clone(), since);
-        } else if is_rehearsal && file.tenants.contains(tenant) {
-            ensure!(stage == Some(Restored::Rehearsal), NO_REHEARSAL);
+    let mut chosen = tenants.clone();
+    for name in occupancy.in_use().filter(|it| !is_bound(config, file, &it.tenant)) {
+        let tenant = &name.tenant;
+        if is_rehearsal && file.tenants.contains(tenant) {
+            ensure!(config.map.restored(tenant) == Some(Restored::Rehearsal), NO_REHEARSAL);
+        }
+        if chosen.remove(tenant) {
+            eprintln!(
+                "The tenant `{tenant}` is in use, since it has {}. So it is not shut, and this file \
+                 runs no `after_restore` there.",
+                printable(&name.to_string())
+            );
         }
     }
     Ok(chosen)
+}
+
+/// Fails as [`shut`] would. A node that is down hears of the import before it serves again, but one that
+/// is cut off goes on with what it knows.
+pub async fn check_nodes(remote: &Remote, tenants: &Tenants, doubts: &Doubts) -> Result<()> {
+    if tenants.is_empty() {
+        return Ok(());
+    }
+    let absent = remote.spread_news().await?;
+    require_few(remote, &absent)?;
+    let is_down = async |&node: &NodeId| {
+        let connecting = TcpStream::connect(remote.config.addresses_of(node).client());
+        let connected = tokio::time::timeout(REFUSES_WITHIN, connecting).await;
+        matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+    };
+    let are_down = join_all(absent.iter().map(is_down)).await;
+    let silent = absent.iter().zip(are_down).filter(|(_, is_down)| !is_down).map(|it| it.0);
+    let silent = remote.names(silent);
+    if !silent.is_empty() {
+        let reason = format!(
+            "these nodes do not answer, and if they run they would go on serving routes, which may \
+             call outside services: {silent}. Reach them, or stop them"
+        );
+        doubts.raise(Doubt::SilentNodes, reason);
+    }
+    Ok(())
+}
+
+fn require_few(remote: &Remote, absent: &[NodeId]) -> Result<()> {
+    ensure!(
+        absent.len() <= MEMBERS / 2,
+        "start or remove these nodes first: {}",
+        remote.names(absent)
+    );
+    Ok(())
 }
 
 /// Returns once any majority of a shard has a node that knows. That tells its peers before it sends them
@@ -60,44 +109,34 @@ pub async fn choose(
 pub async fn shut(
     remote: &mut Remote,
     tenants: &Tenants,
-    file: &ImportedFile,
-    since: Timestamp,
+    since_of: impl Fn(&str) -> Timestamp,
 ) -> Result<()> {
-    let mut is_known = remote.config.is_importing(file.id);
-    for (tenant, own) in tenants {
-        let since = own.map_or(since, |own| own.min(since));
+    for tenant in tenants {
+        let since = since_of(tenant);
         match remote.config.map.restored(tenant) {
             Some(Restored::Shut { since: earlier }) if earlier <= since => {}
-            _ => {
+            // What an earlier file has lost is not reconciled yet.
+            stage => {
+                let since = stage.and_then(Restored::since).map_or(since, |it| it.min(since));
                 set_stage(remote, tenant, Some(Restored::Shut { since })).await?;
-                is_known = false;
             }
         }
     }
-    if is_known || tenants.is_empty() {
-        return Ok(());
+    match tenants.is_empty() {
+        true => Ok(()),
+        false => require_few(remote, &remote.spread_news().await?),
     }
-    let absent = remote.spread_news().await?;
-    ensure!(
-        absent.len() <= MEMBERS / 2,
-        "start or remove these nodes first: {}",
-        remote.names(&absent)
-    );
-    Ok(())
 }
 
 /// Once the whole file is in: begins any rehearsal, and says what comes next.
 pub async fn end(remote: &mut Remote, tenants: &Tenants, is_rehearsal: bool) -> Result<()> {
     let mut has_rehearsal = false;
-    for tenant in tenants.keys() {
-        let is_shut = matches!(remote.config.map.restored(tenant), Some(Restored::Shut { .. }));
-        if is_shut && is_rehearsal {
+    for tenant in tenants {
+        if remote.config.map.is_shut(tenant) && is_rehearsal {
             set_stage(remote, tenant, Some(Restored::Rehearsal)).await?;
         }
-        if let Some(stage) = remote.config.map.restored(tenant) {
-            has_rehearsal |= stage == Restored::Rehearsal;
-            eprintln!("{}", stage.advice(tenant));
-        }
+        has_rehearsal |= remote.config.map.restored(tenant) == Some(Restored::Rehearsal);
+        remote.config.advice_on_restore(tenant).inspect(|advice| eprintln!("{advice}"));
     }
     ensure!(has_rehearsal || !is_rehearsal, NO_REHEARSAL);
     Ok(())

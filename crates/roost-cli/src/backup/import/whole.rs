@@ -1,191 +1,198 @@
 //! Restores a whole export into a fresh cluster. It can be run again until it succeeds, and succeeds
-//! only if every object of the file is in. Its tenants are then shut until `roost resume`.
+//! only if every object of the file is in.
+//!
+//! It first makes every check, and a dry run ends there. It then shuts the tenants, and records that it
+//! has begun. Only then does it bring anything, and it records its end last. So wherever it is killed,
+//! each tenant either is untouched, or is shut and known to be unfinished.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{BufReader, Seek};
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_config::{ClusterConfig, ImportOutcome, ImportedFile};
-use roost_core::ids::{ClusterId, Version};
-use roost_core::owner::backup::{
-    FileId, Order, WorkFilter, floor_for_restore, is_from_the_future, wait_for_restore,
-};
+use roost_core::ids::Version;
+use roost_core::owner::backup::{Order, floor_for_restore, is_from_the_future, wait_for_restore};
 use roost_core::time::Timestamp;
-use roost_node::admin::backup::Record;
+use roost_node::control::catalog::Name;
 
-use super::filling::Filling;
 use super::forecast::Forecast;
+use super::fresh::{self, Clearance};
 use super::sending::{PLACE_ANYWHERE, Sending, Tally};
-use super::{Args, fresh, losses, shutting};
-use crate::backup::apps::{self, ExportedApps};
+use super::shutting::{self, Tenants};
+use super::source::{Job, Source};
+use super::{Args, losses};
 use crate::backup::contents::Contents;
-use crate::backup::format::{Header, Reader};
+use crate::backup::format::Header;
+use crate::backup::occupancy::Occupancy;
+use crate::backup::own_state::OwnState;
 use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
-use crate::backup::{is_pipe, open_input, shapes};
+use crate::backup::{apps, shapes, since};
 use crate::doubts::Doubts;
-use crate::output::{cannot_use_temp_dir, date, printable};
+use crate::output::{date, printable};
 use crate::remote::Remote;
 
 const NOTHING_IMPORTED: &str = "nothing was imported";
+const STOPPED: &str = "the import stopped part of the way; run it again with the very same export, \
+                       since another one needs a fresh cluster";
 
 pub async fn import(args: &Args, doubts: &Doubts) -> Result<()> {
-    let options = &args.options;
     ensure!(
-        !options.replace && options.if_version.is_none(),
+        !args.options.replace && args.options.if_version.is_none(),
         "--replace and --if-version are for one object: name it with --only CLASS/ID"
     );
-    let (mut header, input, mut contents) = open_checked(&args.file)
-        .with_context(|| format!("cannot import {}", args.file.display()))?;
-    let open_filling = |path: &Path| {
-        Filling::open(path, options.timers, (&header, &input), &mut contents)
-            .with_context(|| format!("cannot fill from {}", path.display()))
-    };
-    let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
-    let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
-    let mut remote = Remote::connect_agreed(args.target.clone()).await?;
-    let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
-    // Such an app is needed only to read the objects that its tenant has left behind.
-    header
-        .apps
-        .retain(|tenant, app| !app.is_of_removed_tenant || contents.tenants.contains(tenant));
-    let options = &apps::retire_in(&mut header.apps, options);
-    let time = header.time()?;
-    let tenants = shutting::tenants_of(&remote, &header, &file);
-    if remote.config.has_imported_all_of(file.id) {
-        finish_imported(&mut remote, header.apps, time, options).await?;
-        return shutting::end(&mut remote, &tenants, args.rehearsal && !options.dry_run).await;
-    }
-    require_tenants(&remote.config, contents.tenants.iter().chain(header.apps.keys()))
-        .and_then(|()| apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes))
-        .and_then(|()| check_timers(&header, &contents, &file, args))
-        .and_then(|()| check_backup(&remote.config, &contents, args))
-        .context(NOTHING_IMPORTED)?;
-    let clearance =
-        fresh::require(&remote, &file, args.abandon_unfinished).await.context(NOTHING_IMPORTED)?;
-    let restored = shutting::choose(&remote, &tenants, &file, args.rehearsal).await;
-    let restored = restored.context(NOTHING_IMPORTED)?;
-    losses::settle_doubts(&header, doubts).context(NOTHING_IMPORTED)?;
-    let accepts_loss = args.accept_loss || remote.config.is_importing(file.id);
-    losses::require_accepted(&header, filling.as_ref(), accepts_loss).context(NOTHING_IMPORTED)?;
-    let mut shards = Shards::find(remote).await?;
-    let exported = time_of_export(&shards, &header, args).await.context(NOTHING_IMPORTED)?;
-    // The cluster's record of shapes only grows, so this covers an earlier export's data too.
-    let remote = &mut shards.remote;
-    shapes::admit(remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
-    apps::restore(remote, &header.apps, time, options).await.context(NOTHING_IMPORTED)?;
-    let floor = version_floor(&shards, &header, exported).await.context(NOTHING_IMPORTED)?;
-    if !options.dry_run {
-        let since = filling.as_ref().map_or(Ok(time), Filling::time)?.min(exported);
-        let shutting = shutting::shut(&mut shards.remote, &restored, &file, since);
-        shutting.await.context(NOTHING_IMPORTED)?;
-        shards.order(Order::RaiseFloor(floor)).await.context(NOTHING_IMPORTED)?;
-        fresh::begin(&mut shards.remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
-    }
-
-    let mut filter = WorkFilter::new(options.timers == Some(Timers::Then));
-    let prepare = |record: Result<Record>| {
-        let mut record = record?.coming_from(ClusterId::of(&header.cluster));
-        if file.only_class.is_some() {
-            record.drop_work(&mut filter);
-            return Ok(vec![record]);
-        }
-        Ok(record.with_asks(&contents.open_asks))
-    };
-    let earlier = filling.as_ref().map(Filling::records).transpose()?;
-    let records = Reader::records_of(&input)?.chain(earlier.into_iter().flatten()).map(prepare);
-    let records = records.flat_map(|pages: Result<Vec<Record>>| match pages {
-        Ok(pages) => pages.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error)],
-    });
-    let sending = Sending::new(&shards.remote, file.id, contents.objects, args.place_anywhere);
-    if options.dry_run {
-        let forecast = Forecast::new(&shards, args.place_anywhere);
-        let takes_all = forecast.run(&sending, &contents, records).await?;
-        ensure!(takes_all, "the objects above would be left out; remove the causes first");
-        println!("Would import {} objects as of {}.", contents.objects, header.began);
-        return Ok(());
-    }
-    let Tally { left_out, waiting } = sending.run(&contents, records).await.context(
-        "the import stopped part of the way; run it again with the very same export, since another \
-         one needs a fresh cluster",
-    )?;
-    let advice = format!("{left_out} objects were left out; remove the causes above and run again");
-    ensure!(
-        waiting == 0,
-        "{advice}. Work starts only with all of its cut, so until then {waiting} objects that have \
-         timers, messages or effects are unavailable"
-    );
-    ensure!(left_out == 0, advice);
-    let ending = fresh::end(&mut shards.remote, &file, ImportOutcome::AllIn);
-    ending.await.context("cannot record that the import has ended; run it again")?;
-    shutting::end(&mut shards.remote, &tenants, args.rehearsal).await
-}
-
-/// A pipe is kept in a temporary file, since an object that is damaged shows only at the end, and no
-/// later run would mend it.
-pub fn open_checked(path: &Path) -> Result<(Header, File, Contents)> {
-    let file = if !is_pipe(path) && path.is_file() {
-        File::open(path)?
-    } else {
-        let (mut pipe, mut file) =
-            (open_input(path)?, tempfile::tempfile().with_context(cannot_use_temp_dir)?);
-        std::io::copy(&mut pipe, &mut file).with_context(cannot_use_temp_dir)?;
-        file.rewind()?;
-        file
-    };
-    let (header, reader) = Reader::begin(BufReader::new(&file))?;
-    let contents = reader.verify()?;
-    Ok((header, file, contents))
-}
-
-/// The file as the cluster's ledger knows it, or will.
-fn identify(
-    config: &ClusterConfig,
-    cut: FileId,
-    header: &Header,
-    contents: &Contents,
-    has_all_classes: bool,
-) -> ImportedFile {
-    let suspected = header.suspected_only_class(contents, &config.shapes);
-    let file = |id, suspected: Option<&String>| ImportedFile {
-        id,
-        began: header.began.clone(),
-        only_class: header.only_class.as_ref().or(suspected).cloned(),
-        tenants: contents.tenants.clone(),
-    };
-    // Up to release 0.3.0 a file was known by its cut alone, and so are the receipts of its objects.
-    // A file of format 1 still is, since the keys of its effects come from that id.
-    let goes_by_cut = header.cut.is_none()
-        || [suspected, None].into_iter().any(|it| config.has_begun_import(&file(cut, it)));
-    let id = if goes_by_cut { cut } else { contents.id_within(cut, header.only_class.is_some()) };
-    file(id, suspected.filter(|_| !has_all_classes))
-}
-
-/// Files with the same objects, or with none, may have different apps. And release 0.3.0 passed over
-/// the app of a tenant that the cluster lacked.
-async fn finish_imported(
-    remote: &mut Remote,
-    mut apps: ExportedApps,
-    cut: Timestamp,
-    options: &Options,
-) -> Result<()> {
-    apps.retain(|tenant, app| !app.is_in(&remote.config, tenant));
-    if apps.is_empty() {
-        eprintln!(
+    let mut source = Source::open(args)?;
+    let options = &apps::retire_in(&mut source.header.apps, &args.options);
+    let remote = Remote::connect_agreed(args.target.clone()).await?;
+    let file = source.identify(&remote.config, args.all_classes);
+    let all_tenants = shutting::tenants_of(&remote.config, &source.header, &file);
+    let job = source.narrow(&remote.config, file)?;
+    let own = OwnState::of(&remote).await.context(NOTHING_IMPORTED)?;
+    let shards = Shards::find(remote).await?;
+    let mut run = Run { args, options, doubts, source, job, own, shards };
+    match run.check().await.context(NOTHING_IMPORTED)? {
+        None => eprintln!(
             "All of this file has been imported here before, so nothing has changed. To put one \
              object's data back, add `--only CLASS/ID`."
-        );
-        return Ok(());
+        ),
+        Some(plan) if options.dry_run => return run.forecast(&plan).await,
+        Some(plan) => run.carry_out(plan).await?,
     }
-    eprintln!("This file's objects have been imported here before, but not all of its apps.");
-    require_tenants(&remote.config, apps.keys())?;
-    apps::restore(remote, &apps, cut, options).await
+    shutting::end(&mut run.shards.remote, &all_tenants, args.rehearsal && !options.dry_run).await
 }
 
-/// An export has no tenant's quotas or keys, so an import adds no tenant.
+struct Run<'a> {
+    args: &'a Args,
+    options: &'a Options,
+    doubts: &'a Doubts,
+    source: Source,
+    job: Job,
+    own: OwnState,
+    shards: Shards,
+}
+
+/// What the checks have found.
+struct Plan {
+    shut: Tenants,
+    /// As the ledger is to have it.
+    recorded: ImportedFile,
+    clearance: Clearance,
+    in_the_way: BTreeSet<Name>,
+    now: Timestamp,
+    floor: Version,
+}
+
+impl Run<'_> {
+    /// Changes nothing. `None` if nothing is left to do.
+    async fn check(&mut self) -> Result<Option<Plan>> {
+        let Self { args, options, doubts, ref source, ref job, ref own, ref mut shards } = *self;
+        let (Source { header, contents, filling, .. }, file) = (source, &job.file);
+        let (remote, config) = (&shards.remote, &shards.remote.config);
+        require_tenants(config, contents.tenants.iter().chain(header.apps.keys()))?;
+        apps::check_compiled_in(remote, &header.apps, &contents.tenant_classes)?;
+        check_timers(header, contents, file, args)?;
+        check_backup(config, contents, args)?;
+
+        let mut unknown = job.tenants.clone();
+        unknown.retain(|it| !job.is_under_way || !shutting::is_bound(config, file, it));
+        let occupancy = Occupancy::of(remote, own, &unknown).await?;
+        let shut = shutting::choose(config, (&job.tenants, &occupancy), file, args.rehearsal)?;
+        if job.has_objects_in && shut.is_empty() && header.apps.is_empty() {
+            return Ok(None);
+        }
+        let recorded = ImportedFile { tenants: &file.tenants | &shut, ..file.clone() };
+        let clearance = fresh::require_alone(config, &recorded, args.abandon_unfinished)?;
+        let mut in_the_way = BTreeSet::new();
+        if !job.is_under_way {
+            in_the_way = fresh::require(&occupancy, file, &shut, doubts)?;
+        }
+        if !job.is_under_way || shut.iter().any(|it| !config.is_filling(it, file.id)) {
+            shutting::check_nodes(remote, &shut, doubts).await?;
+        }
+        losses::settle_doubts(header, contents, doubts)?;
+        let accepts_loss = args.accept_loss || job.is_under_way || job.has_objects_in;
+        losses::require_accepted(header, filling.as_ref(), accepts_loss)?;
+
+        let (exported, now) = time_of_export(shards, header, args).await?;
+        // The cluster's record of shapes only grows, so this covers an earlier export's data too.
+        let dry = Options { dry_run: true, ..options.clone() };
+        shapes::admit(&mut shards.remote, header.shapes.clone(), &dry).await?;
+        apps::check(&shards.remote, &header.apps, header.time()?, options).await?;
+        let floor = version_floor(shards, header, exported).await?;
+        Ok(Some(Plan { shut, recorded, clearance, in_the_way, now, floor }))
+    }
+
+    async fn forecast(&self, plan: &Plan) -> Result<()> {
+        let Source { header, contents, .. } = &self.source;
+        let forecast = Forecast::new(&self.shards, self.args.place_anywhere, &plan.in_the_way);
+        let records = self.source.records(&self.job.file)?;
+        let takes_all = forecast.run(&self.sending(), contents, records).await?;
+        ensure!(takes_all, "the objects above would be left out; remove the causes first");
+        println!("Would import {} objects as of {}.", contents.objects, header.began);
+        Ok(())
+    }
+
+    async fn carry_out(&mut self, plan: Plan) -> Result<()> {
+        let Plan { shut, recorded, clearance, now, floor, .. } = plan;
+        let begun = async {
+            self.shut(&shut, now).await?;
+            fresh::begin(&mut self.shards.remote, &recorded, &shut, clearance).await
+        };
+        begun.await.context("nothing was imported, but its tenants may be shut until it is")?;
+        let Tally { left_out, waiting } = self.bring(&shut, floor).await.context(STOPPED)?;
+        let advice =
+            format!("{left_out} objects were left out; remove the causes above and run again");
+        ensure!(
+            waiting == 0,
+            "{advice}. Work starts only with all of its cut, so until then {waiting} objects that have \
+             timers, messages or effects are unavailable"
+        );
+        ensure!(left_out == 0, advice);
+        let ending = fresh::end(&mut self.shards.remote, &recorded, ImportOutcome::AllIn);
+        ending.await.context("cannot record that the import has ended; run it again")
+    }
+
+    /// Shuts the tenants, and leaves nothing in the file's way.
+    async fn shut(&mut self, tenants: &Tenants, now: Timestamp) -> Result<()> {
+        let (remote, file) = (&mut self.shards.remote, &self.job.file);
+        if self.job.is_under_way && tenants.iter().all(|it| remote.config.is_filling(it, file.id)) {
+            return Ok(());
+        }
+        let (cut, stated) = (self.source.earliest_time()?, &self.source.header.tenants);
+        let since_of = |tenant: &str| since::of_import(cut, stated.get(tenant).copied(), now);
+        shutting::shut(remote, tenants, since_of).await?;
+        if self.job.is_under_way {
+            return Ok(());
+        }
+        // A client or a schedule may have made an object since the checks.
+        let occupancy = Occupancy::of(remote, &self.own, tenants).await?;
+        let in_the_way = fresh::require(&occupancy, file, tenants, self.doubts)?;
+        self.doubts.settle()?;
+        for name in &in_the_way {
+            self.own.clear(name).await?;
+        }
+        Ok(())
+    }
+
+    async fn bring(&mut self, shut: &Tenants, floor: Version) -> Result<Tally> {
+        let (Source { header, contents, .. }, file) = (&self.source, &self.job.file);
+        let remote = &mut self.shards.remote;
+        header.surroundings.bring_blocks(remote, shut).await?;
+        shapes::admit(remote, header.shapes.clone(), self.options).await?;
+        apps::restore(remote, &header.apps, header.time()?, self.options).await?;
+        self.shards.order(Order::RaiseFloor(floor)).await?;
+        let tally = self.sending().run(contents, self.source.records(file)?).await?;
+        let cluster = (&mut self.shards.remote, &self.own);
+        header.surroundings.bring_rest(cluster, &(&file.tenants | shut), shut).await?;
+        Ok(tally)
+    }
+
+    fn sending(&self) -> Sending<'_> {
+        let (file, objects) = (self.job.file.id, self.source.contents.objects);
+        Sending::new(&self.shards.remote, file, objects, self.args.place_anywhere)
+    }
+}
+
+/// An import lets nobody in, so it adds no tenant.
 fn require_tenants<'a>(
     config: &ClusterConfig,
     tenants: impl Iterator<Item = &'a String>,
@@ -237,13 +244,17 @@ fn check_timers(
     Ok(())
 }
 
-/// A floor that rested on a wrong clock could be above that of a later restore.
-async fn time_of_export(shards: &Shards, header: &Header, args: &Args) -> Result<Timestamp> {
+/// With the cluster's time. A floor that rested on a wrong clock could be above that of a later restore.
+async fn time_of_export(
+    shards: &Shards,
+    header: &Header,
+    args: &Args,
+) -> Result<(Timestamp, Timestamp)> {
     let asked_at = crate::accept_time::own_clock();
     let ((_, now), exported) = (shards.report().await?, header.time()?);
     crate::accept_time::require_true_time(asked_at, now)?;
     if !is_from_the_future(exported, now) {
-        return Ok(exported);
+        return Ok((exported, now));
     }
     ensure!(
         args.clocks_are_right,
@@ -252,7 +263,7 @@ async fn time_of_export(shards: &Shards, header: &Header, args: &Args) -> Result
         date(exported),
         date(now)
     );
-    Ok(now)
+    Ok((now, now))
 }
 
 async fn version_floor(shards: &Shards, header: &Header, exported: Timestamp) -> Result<Version> {

@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use roost_core::time::Timestamp;
 use roost_sdk::failed::IS_BLOCKED;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::reach::Reach;
 use super::{Scope, Work};
@@ -94,6 +95,31 @@ impl BlockList {
         let chosen = self.orders.iter().chain(culprits).filter(|(_, scope)| is_chosen(scope));
         self.lifted.extend(chosen.map(|(id, _)| id));
         self.prune();
+    }
+
+    /// The entries that concern any of the tenants, for another cluster. If that `has_others`, an order for
+    /// every tenant becomes one for each of these.
+    #[must_use]
+    pub fn for_tenants(&self, tenants: &BTreeSet<String>, has_others: bool) -> Self {
+        let concerns = |scope: &Scope| scope.tenant.as_ref().is_none_or(|it| tenants.contains(it));
+        let mut list = Self { lifted: BTreeSet::new(), orders: BTreeMap::new(), ..self.clone() };
+        list.crashes.retain(|_, crash| concerns(&crash.culprit));
+        for (&id, scope) in self.orders.iter().filter(|(_, scope)| concerns(scope)) {
+            if scope.tenant.is_some() || !has_others {
+                list.orders.insert(id, scope.clone());
+                continue;
+            }
+            for tenant in tenants {
+                let narrowed = Scope { tenant: Some(tenant.clone()), ..scope.clone() };
+                list.orders.insert(id ^ xxh3_64(tenant.as_bytes()), narrowed);
+            }
+        }
+        list.prune();
+        list
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty() && self.crashes.is_empty()
     }
 
     pub(crate) fn of_crashes(crashes: impl IntoIterator<Item = (u64, Crash)>) -> Self {

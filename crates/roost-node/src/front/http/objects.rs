@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use http::Method;
 use percent_encoding::percent_decode_str;
+use roost_config::Restore;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Operation, Placement, Rank, Request};
 use roost_sdk::runtime::Call;
@@ -124,7 +125,10 @@ fn clears_way_for_import(exchange: &Exchange, Grant { identity, .. }: &Grant) ->
     exchange.head.method == Method::DELETE
         && identity.is_admin
         && exchange.node.folder().glance().map.refuses_clients(&identity.tenant)
-        && !exchange.node.folder().config().unfinished_imports_into(&identity.tenant).is_empty()
+        && matches!(
+            exchange.node.folder().config().restore_of(&identity.tenant),
+            Some(Restore::Empty | Restore::Filling(_))
+        )
 }
 
 pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {

@@ -146,7 +146,12 @@ impl roost_sandbox::Fetch for GuardedFetch {
         let (fetcher, tenant) =
             (self.clone(), super::running::RUNNING_FOR.try_with(|it| it.name.clone()));
         Box::pin(async {
-            fetcher.send(tenant?, request).await.map_err(|why| format!("{why:#}").into())
+            let tenant = tenant?;
+            // A route could charge or mail as well as an effect.
+            if fetcher.configs.borrow().map.holds_effects(&tenant) {
+                return Err("a restored copy calls no outside service until `roost resume`".into());
+            }
+            fetcher.send(tenant, request).await.map_err(|why| format!("{why:#}").into())
         })
     }
 }

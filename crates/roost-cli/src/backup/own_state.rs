@@ -1,0 +1,76 @@
+//! Reaches what a cluster keeps about a tenant that is being restored, outside that tenant's objects.
+
+use anyhow::{Context, Result};
+use roost_client::{Client, Method};
+use roost_config::{SYSTEM_TENANT, TenantSetup};
+use roost_node::admin::restoring;
+use roost_node::control::bookmarks::{Bookmark, Order};
+use roost_node::control::catalog::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::remote::Remote;
+
+/// What `roost resume` holds the new cluster to. The import leaves it in a bookmark.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Needs {
+    pub setup: TenantSetup,
+    /// What the export could not read.
+    pub unknown: Vec<String>,
+}
+
+impl Needs {
+    /// For a file that says nothing, or an import that has not come so far.
+    pub fn unknown() -> Self {
+        let all = "its blocks, settings, keys, secrets, backup and places of `roost each`";
+        Self { setup: TenantSetup::default(), unknown: vec![all.into()] }
+    }
+
+    /// Of its bookmark, which is in Roost's own tenant.
+    pub fn name_for(tenant: &str) -> String {
+        format!("restore.{tenant}")
+    }
+}
+
+pub struct OwnState {
+    /// Of nodes that run this release.
+    pub client: Client,
+}
+
+impl OwnState {
+    pub async fn of(remote: &Remote) -> Result<Self> {
+        Ok(Self { client: remote.client_of_upgraded().await? })
+    }
+
+    /// Deletes an object of a shut tenant, unless an import has restored it.
+    pub async fn clear(&self, name: &Name) -> Result<()> {
+        let cleared = self.client.request(Method::PUT, restoring::CLEAR, name).await;
+        cleared.with_context(|| format!("cannot delete {name}"))
+    }
+
+    pub async fn needs(&self, tenant: &str) -> Result<Option<Needs>> {
+        let Bookmark { number, text } =
+            self.bookmark(SYSTEM_TENANT, &Needs::name_for(tenant), None).await?;
+        Ok((number > 0).then(|| serde_json::from_str(&text)).transpose()?)
+    }
+
+    pub async fn set_needs(&self, tenant: &str, needs: &Needs) -> Result<()> {
+        let text = serde_json::to_string(needs)?;
+        self.set_bookmark(SYSTEM_TENANT, &Needs::name_for(tenant), &text).await
+    }
+
+    pub async fn set_bookmark(&self, tenant: &str, name: &str, text: &str) -> Result<()> {
+        let last = self.bookmark(tenant, name, None).await?;
+        if last.text != text {
+            let new = Bookmark { number: last.number + 1, text: text.into() };
+            self.bookmark(tenant, name, Some(new)).await?;
+        }
+        Ok(())
+    }
+
+    async fn bookmark(&self, tenant: &str, name: &str, new: Option<Bookmark>) -> Result<Bookmark> {
+        let order = (tenant, Order { name: name.into(), new });
+        let bookmark = self.client.request(Method::PUT, restoring::BOOKMARK, &order).await;
+        bookmark.with_context(|| format!("cannot reach the bookmark {name} of `{tenant}`"))
+    }
+}

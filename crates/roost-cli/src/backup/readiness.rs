@@ -1,0 +1,86 @@
+//! What a restored tenant lacks of what it had. `roost resume` names each such thing, and fails.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use roost_config::{Missing, Restore};
+use roost_node::control::catalog::Name;
+
+use super::own_state::{Needs, OwnState};
+use crate::doubts::{Doubt, Doubts};
+use crate::remote::Remote;
+
+const MOST_NAMED: usize = 5;
+
+pub fn doubt_import(tenant: &str, restore: &Restore, leftovers: &[Name], doubts: &Doubts) {
+    let mut reason = match restore {
+        Restore::Empty => format!(
+            "nothing has been imported into `{tenant}` since it was shut. Run `roost import` again"
+        ),
+        Restore::Filling(files) => format!(
+            "the import of the export of {} into `{tenant}` has not ended, or has left objects out. Run it until all are in",
+            Vec::from_iter(files.iter().map(|it| &*it.began)).join(" and of ")
+        ),
+        Restore::Whole | Restore::Reconciling | Restore::Rehearsal => return,
+    };
+    if !leftovers.is_empty() {
+        let first = Vec::from_iter(leftovers.iter().take(MOST_NAMED).map(Name::to_string));
+        reason += &format!(
+            ". Otherwise {} more objects, which wait for its end, will be deleted and their work lost, such as {}",
+            leftovers.len(),
+            first.join(", ")
+        );
+    }
+    doubts.raise(Doubt::UnfinishedImport, reason);
+}
+
+pub async fn doubt_setup(
+    remote: &Remote,
+    own: &OwnState,
+    tenant: &str,
+    doubts: &Doubts,
+) -> Result<()> {
+    let Needs { setup, unknown } = own.needs(tenant).await?.unwrap_or_else(Needs::unknown);
+    for what in unknown {
+        let reason = format!(
+            "the import did not say what `{tenant}` had of {what}. Set those again yourself"
+        );
+        doubts.raise(Doubt::UnknownSetup, reason);
+    }
+    let secrets: BTreeSet<String> = match setup.secrets.is_empty() {
+        true => BTreeSet::new(),
+        false => crate::apps::ask(remote, tenant, "secret-names", &()).await?,
+    };
+    // Any node may get a request or run an effect, so each must have the settings.
+    let mut each = Vec::new();
+    for (_, report) in remote.reports_of(remote.config.nodes()).await {
+        let settings = report.ok().and_then(|it| it.own_settings);
+        each.extend(settings.filter(|it| !each.contains(it)));
+    }
+    each.extend(each.is_empty().then(Default::default));
+    for settings in each {
+        let now = remote.config.setup_of(tenant, &[settings], secrets.clone());
+        for missing in setup.missing_from(tenant, &now) {
+            let (doubt, what, command) = match missing {
+                Missing::Release => {
+                    (Doubt::NoRelease, "a release".into(), format!("deploy --tenant {tenant}"))
+                }
+                Missing::Backup => {
+                    (Doubt::NoBackup, "a continuous backup".into(), "backup start NEW-STORE".into())
+                }
+                Missing::Key(id) => {
+                    (Doubt::MissingKeys, format!("the key {id}"), format!("key add {tenant}"))
+                }
+                Missing::Secret(name) => {
+                    let command = format!("secret set {name} --tenant {tenant}");
+                    (Doubt::MissingSecrets, format!("the secret {name}"), command)
+                }
+                Missing::Setting(command) => {
+                    (Doubt::MissingSettings, "another setting".into(), command)
+                }
+            };
+            doubts.raise(doubt, format!("`{tenant}` had {what}: run `roost {command}`"));
+        }
+    }
+    Ok(())
+}
