@@ -39,6 +39,7 @@ mod power_cuts;
 mod recover_without;
 mod recovery;
 mod restore_outcomes;
+mod restore_whole;
 mod resume;
 mod security;
 mod seeing_data;

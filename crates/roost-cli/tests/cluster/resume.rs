@@ -225,11 +225,10 @@ async fn a_node_that_missed_the_import_deletes_and_lists_nothing_as_it_starts() 
     assert_eq!(new.stored("r").await, "exported");
 }
 
-// Its calls of objects are refused, but it may call an outside service.
+// A route may call an outside service.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_node_that_missed_the_import_runs_no_route() {
+async fn a_node_that_missed_the_import_runs_no_route() {
     let (_cluster, client) = cluster_with_a_node_that_missed_the_import().await;
     let answer = client.request::<Value>(Method::GET, "/shop/terms", &()).await;
-    assert!(answer.is_err(), "KNOWN BUG: a route of a shut tenant answered");
+    assert!(answer.is_err(), "a route of a shut tenant answered");
 }

@@ -166,9 +166,10 @@ impl Cluster {
         outcome(roost().args(line).arg("--dir").arg(self.folder.path())).await
     }
 
-    /// Opens the tenant that an import has shut, whatever effects its app has.
+    /// Opens the tenant that an import has shut, whatever effects its app has, with no backup and from a
+    /// file of any release.
     pub async fn resume(&self) {
-        self.run(&["resume", "--accept-repeats"]).await.unwrap();
+        self.run(&["resume", "--accept", "repeats,no-backup,unknown-setup"]).await.unwrap();
     }
 
     /// The command as the bearer of a token runs it, with none of the operator's keys.

@@ -19,6 +19,7 @@ mod parity;
 mod payments;
 mod repeats;
 mod requests;
+mod restores;
 mod resume;
 mod route_terms;
 mod rust_seats;

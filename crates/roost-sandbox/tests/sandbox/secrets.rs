@@ -15,7 +15,6 @@ async fn known_bug_a_restore_brings_secrets_back() {
     assert!(cluster.run(&["secret", "list"]).await.unwrap().contains("CARD_KEY"));
     cluster.run(&["export", &file]).await.unwrap();
     restored.run(&["import", &file]).await.unwrap();
-    restored.resume().await;
     let listed = restored.run(&["secret", "list"]).await.unwrap();
     tokio::join!(cluster.stop(), restored.stop());
     assert!(listed.contains("CARD_KEY"), "KNOWN BUG: it must be set again");

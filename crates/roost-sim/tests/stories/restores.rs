@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::backup::{FileId, ObjectPage, PageNumber};
 use roost_core::request::{Operation, Placement, Problem, Request};
-use roost_sdk::runtime::{Direction, Failure, KeyRange, Rows};
+use roost_sdk::runtime::{Caller, Direction, Failure, KeyRange, Rows};
 use roost_sim::{Backup, Seed, Sim, diarist_key, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -62,6 +62,32 @@ fn a_key_of_an_abandoned_import_swallows_no_write() {
     assert_eq!(sim.import(&older), 1);
     answer(&mut sim, gateway, keyed_append(&log)).result.unwrap();
     assert_eq!(length(&mut sim, &log), 2, "the acknowledged write was not applied");
+}
+
+#[test]
+fn an_object_whose_import_was_killed_takes_no_write_until_the_next_run() {
+    let (mut sim, log, [_, newer]) = exports_round_a_keyed_write();
+    begin_import(&mut sim, &newer, &log);
+    sim.run_for(secs(60));
+    let request = Request { key: None, ..keyed_append(&log) };
+    let response = sim.request(sim.node("nyc4"), request).unwrap();
+    assert!(matches!(response.answer, Err((Problem::Unavailable, _))), "{:?}", response.answer);
+    assert_eq!(sim.import(&newer), 1);
+    append(&mut sim, &log);
+    assert_eq!(length(&mut sim, &log), 3);
+}
+
+/// As from a node that sets a schedule, and has yet to hear of the import.
+#[test]
+fn a_call_in_roosts_own_name_makes_no_object_in_a_shut_tenant() {
+    let (mut sim, _, [_, newer]) = exports_round_a_keyed_write();
+    sim.import_shut(&newer);
+    let other = object_key("log", "other");
+    let request = Request { caller: Caller::Itself, key: None, ..keyed_append(&other) };
+    let response = sim.request(sim.node("nyc4"), request).unwrap();
+    assert!(matches!(response.answer, Err((Problem::Unavailable, _))), "{:?}", response.answer);
+    sim.resume_tenant("default", json!({})).unwrap();
+    assert_eq!(length(&mut sim, &other), 0);
 }
 
 #[test]

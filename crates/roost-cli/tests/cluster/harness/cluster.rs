@@ -251,9 +251,9 @@ impl Cluster {
         run(&self.binary, &args, &self.command_environment).await
     }
 
-    /// Opens the tenant that an import has shut.
+    /// Opens the tenant that an import has shut, with no backup and from a file of any release.
     pub async fn resume(&self) {
-        self.roost(&["resume"]).await.ok();
+        self.roost(&["resume", "--accept", "no-backup,unknown-setup"]).await.ok();
     }
 
     /// What an operator can read of a register, even in a tenant that is shut. Null if it is empty.

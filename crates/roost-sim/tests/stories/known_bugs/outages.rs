@@ -2,7 +2,6 @@
 
 use roost_core::cluster::Slot;
 use roost_core::ids::NodeId;
-use roost_core::request::{ObjectPage, PageNumber};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use super::setup::{
@@ -116,21 +115,6 @@ fn known_bug_a_node_joins_while_only_four_sites_run() {
         sim.try_enlist(new)
     });
     assert!(joins, "KNOWN BUG: its shards need founders in five sites");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_object_serves_though_its_import_was_killed() {
-    let mut sim = cluster(&[5], 1);
-    let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("nyc1"));
-    let backup = sim.export();
-    let mut sim = sim.into_successor(&metros(&[5]), secs(1));
-    let page = ObjectPage { last: false, ..backup.objects[&register.key][0].clone() };
-    sim.import_page(backup.id, &register.key, page, PageNumber { run: 1, index: 0 }).unwrap();
-    let serves = takes_a_write_within(&mut sim, secs(60), gateway, &register);
-    sim.import(&backup);
-    assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "a second run fails too");
-    assert!(serves, "KNOWN BUG: it waits for the rest of the file");
 }
 
 /// Seed 40 of 258cc2fb.
