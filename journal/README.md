@@ -118,6 +118,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [streaks](streaks.md) | A restart with no reboot needs no audit, and the hole that its review found |
 | [an-operators-word](an-operators-word.md) | Time that no clock measured needs an operator's word |
 | [shut-until-reconciled](shut-until-reconciled.md) | A restored tenant stays shut until it is reconciled |
+| [whole-or-shut](whole-or-shut.md) | A restored tenant is shut first, and opens only with all that it rested on |
 | [reads-that-could-be-written-back](reads-that-could-be-written-back.md) | An old build holds back only the reads that a client could write back |
 | [old-sdks](old-sdks.md) | No bundle with an SDK before 0.4.0 runs |
 | [route-terms](route-terms.md) | A route keeps its request's key, read and stamp |

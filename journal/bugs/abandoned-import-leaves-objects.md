@@ -16,7 +16,7 @@ have left none: objects without work are whole at once.
 
 - Before `finish-upgrade` nothing is noted, since d031bd6 cannot read the change. A fresh cluster is always finished, so this takes a live one in the middle of its upgrade.
 - A killed import's object with work, or a confined one that waits for a site, answers 503 and fails exports until a rerun or a delete. That is meant. To answer as if it were empty would let a
-  client fill the id, and an export that left it out would lose its messages unnoticed. To start its work would send messages to ids whose data has yet to come, which would make them anew and keep that data out. The export's error names the object and both ways out. `known_bug_an_object_serves_though_its_import_was_killed` shows it.
+  client fill the id, and an export that left it out would lose its messages unnoticed. To start its work would send messages to ids whose data has yet to come, which would make them anew and keep that data out. The export's error names the object and both ways out. `an_object_whose_import_was_killed_takes_no_write_until_the_next_run` holds it to that.
 
 **Cost.** Two changes of the configuration for each run, which are kept for good, and none once a file is all in. Imports of overlapping exports no longer run at once. Not measured.
 
