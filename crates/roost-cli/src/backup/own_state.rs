@@ -22,7 +22,7 @@ pub struct Needs {
 impl Needs {
     /// For a file that says nothing, or an import that has not come so far.
     pub fn unknown() -> Self {
-        let all = "its blocks, settings, keys, secrets, backup and places of `roost each`";
+        let all = "blocks, settings, keys, secrets, backup and places of `roost each`";
         Self { setup: TenantSetup::default(), unknown: vec![all.into()] }
     }
 

@@ -56,13 +56,10 @@ impl Surroundings {
         let mut unknown = Vec::new();
         let map = &config.map;
         if missing.iter().any(|&it| map.wide_shards().is_empty() || map.is_wide(it)) {
-            unknown.push(
-                "what the missing shards had of its secrets, blocks and places of `roost each`"
-                    .into(),
-            );
+            unknown.push("secrets, blocks and places of `roost each` in the missing shards".into());
         }
         if folders.is_none() && !map.wire_9_in_force() {
-            unknown.push("its blocks, and the settings in node.toml".into());
+            unknown.push("blocks, and of settings in node.toml".into());
         }
         let folders = folders.or_else(|| own.note(folder_notes::NAME)).unwrap_or_default();
 

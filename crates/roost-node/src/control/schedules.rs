@@ -27,6 +27,8 @@ pub(super) async fn keep_set(node: Control) {
     loop {
         let config = configs.borrow_and_update().clone();
         let mut must_retry = false;
+        // An import deletes the objects of schedules while their tenant is shut.
+        set_under.retain(|tenant: &String, _| may_run(&config, tenant));
         for (tenant, app) in config.apps.iter().filter(|(tenant, _)| may_run(&config, tenant)) {
             if set_under.get(tenant) == Some(&app.deploy) {
                 continue;
@@ -49,8 +51,7 @@ pub(super) async fn keep_set(node: Control) {
 
 /// An import overwrites no object.
 fn may_run(config: &ClusterConfig, tenant: &str) -> bool {
-    config.tenants.contains_key(tenant)
-        && !config.map.refuses_clients(tenant)
+    config.tenants.contains_key(tenant) && !config.map.refuses_clients(tenant)
 }
 
 /// One object that fails holds up no other's schedule.

@@ -253,7 +253,9 @@ impl Cluster {
 
     /// Opens the tenant that an import has shut, with no backup and from a file of any release.
     pub async fn resume(&self) {
-        self.roost(&["resume", "--accept", "no-backup,unknown-setup"]).await.ok();
+        let line = ["resume", "--accept", "no-backup,unknown-setup"];
+        // The last release has neither doubt.
+        self.roost(if self.binary == ROOST { &line } else { &line[..1] }).await.ok();
     }
 
     /// What an operator can read of a register, even in a tenant that is shut. Null if it is empty.

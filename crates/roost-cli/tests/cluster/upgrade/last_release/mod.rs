@@ -180,6 +180,36 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
 
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn a_cluster_with_one_upgraded_node_is_restored_with_all_that_its_tenant_rested_on() {
+    let (old, mut new) = tokio::join!(Cluster::production(), founded_by_last_release());
+    let each = ["each", "log", "append", "--args", r#"{"value": "bonus"}"#];
+    call(&old.client(NYC[0]), "log", "l", "append", json!({"value": "joined"})).await;
+    for line in [&each[..], &["block", "register.put"], &["set", "private_hosts", "bank.internal"]]
+    {
+        old.roost(line).await.ok();
+    }
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+
+    new.binary = ROOST.into();
+    new.end(&NYC[4..], Signal::TERM).await;
+    new.start(&NYC[4..]);
+    new.until_healthy(&NYC).await;
+    new.roost(&["import", &file]).await.ok();
+    assert!(new.roost(&["resume"]).await.error().contains("bank.internal"));
+    new.roost(&["set", "private_hosts", "bank.internal"]).await.ok();
+    new.roost(&["resume"]).await.ok();
+    new.roost(&each).await.ok();
+    assert_eq!(
+        read::<Value>(&new.client(NYC[0]), "log", "l", "read").await,
+        json!(["joined", "bonus"])
+    );
+    assert_eq!(new.status().await["blocks"][0]["handler"], "register.put");
+    assert_all_was_understood(&new);
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
 async fn a_cluster_that_has_not_finished_its_last_upgrade_is_told_to_do_so() {
     let mut cluster = with_last_upgrade_unfinished().await;
     cluster.binary = ROOST.into();
