@@ -26,11 +26,12 @@ pub const OWN_CLASSES: [(&str, &str); 7] = [
     ("roost_secrets", "named, since no export holds a secret"),
 ];
 
+/// Nothing is missing of the default, which stands for an unknown one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TenantSetup {
     pub quota: Quota,
-    pub uses_compiled_in: bool,
+    pub uses_compiled_in: Option<bool>,
     pub has_release: bool,
     pub has_backup: bool,
     /// Its own. The operator's belong to a cluster.
@@ -116,7 +117,7 @@ impl ClusterConfig {
         let own_keys = token_keys.iter().filter(|it| it.tenant.as_deref() == Some(tenant));
         TenantSetup {
             quota: self.quota_of(tenant),
-            uses_compiled_in: self.may_use_compiled_in(tenant),
+            uses_compiled_in: Some(self.may_use_compiled_in(tenant)),
             has_release: live.is_some(),
             has_backup: self.backup().plan.is_some(),
             token_keys: own_keys.cloned().collect(),
@@ -175,8 +176,8 @@ impl TenantSetup {
         if let (Some(limit), None) = (cpu_percent, now.quota.cpu_percent) {
             commands.push(format!("tenant set {tenant} --cpu-percent {limit}"));
         }
-        if *uses_compiled_in != now.uses_compiled_in {
-            let word = if *uses_compiled_in { "yes" } else { "no" };
+        if let Some(did) = uses_compiled_in.filter(|&it| Some(it) != now.uses_compiled_in) {
+            let word = if did { "yes" } else { "no" };
             commands.push(format!("tenant set {tenant} --compiled-in {word}"));
         }
         missing.extend(commands.into_iter().map(Missing::Setting));
