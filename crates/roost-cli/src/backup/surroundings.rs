@@ -84,6 +84,20 @@ impl Surroundings {
         this
     }
 
+    /// Takes the secrets' names and the places that a partial export may have lost from an earlier one.
+    pub fn fill_from(&mut self, earlier: &Self) {
+        for (tenant, needs) in self.needs.iter_mut().filter(|(_, it)| !it.unknown.is_empty()) {
+            if let Some(then) = earlier.needs.get(tenant).filter(|_| needs.setup.secrets.is_empty())
+            {
+                needs.setup.secrets.clone_from(&then.setup.secrets);
+            }
+            for (name, text) in earlier.places.get(tenant).into_iter().flatten() {
+                let places = self.places.entry(tenant.clone()).or_default();
+                places.entry(name.clone()).or_insert_with(|| text.clone());
+            }
+        }
+    }
+
     /// Before any object of those tenants, whose work may be blocked for a reason.
     pub async fn bring_blocks(&self, remote: &Remote, shut: &BTreeSet<String>) -> Result<()> {
         let has_others = remote.config.tenants.keys().any(|it| !shut.contains(it));

@@ -167,6 +167,7 @@ async fn a_file_that_does_not_say_what_its_tenant_had_raises_doubts() {
 #[tokio::test]
 async fn a_file_from_clocks_that_were_ahead_never_gives_the_time_of_the_import_as_since() {
     let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", 1).await;
     let file = export(&old, "file").await;
     let true_time = header_of(&file)["began"].take();
     rewrite_header(&file, |header| {

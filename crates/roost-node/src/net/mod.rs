@@ -81,7 +81,12 @@ impl Net {
 
     /// Whether the node has heard, since it started, of every key and tenant that has been removed.
     pub fn is_informed(&self) -> bool {
-        self.is_open() || self.informed.is_enough(|| self.folder().config().change_count())
+        self.is_open() || self.has_heard_from_peers()
+    }
+
+    /// If so, it also knows of every tenant that an import had shut before it started.
+    pub fn has_heard_from_peers(&self) -> bool {
+        self.informed.is_enough(|| self.folder().config().change_count())
     }
 
     pub async fn open_links(&self) -> usize {

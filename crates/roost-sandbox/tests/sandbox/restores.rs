@@ -102,16 +102,18 @@ async fn no_client_is_served_before_the_end_wherever_an_import_or_a_resume_is_ki
     until("the schedule has rung", async || rung(&old).await > 0).await;
     let file = export(&old, "all", &[]).await;
 
-    let may_be_open = Cell::new(false);
+    let (may_be_open, was_served) = (Cell::new(false), Cell::new(false));
     let keep_paying = async |order: usize| {
         let node = &new.nodes[order % new.nodes.len()];
         let client = Client::builder([&node.url]).without_retries().build().unwrap();
         loop {
             if let Some(answer) = pay(&client, order).await {
                 assert!(may_be_open.get(), "it answered {answer:?} before any `resume`");
-                let audits =
-                    new.run(&["export", "-", "--plain", "--class", "audit"]).await.unwrap();
-                assert!(audits.contains(r#""value":2"#), "it answered before its audit had ended");
+                if !was_served.replace(true) {
+                    let audits =
+                        new.run(&["export", "-", "--plain", "--class", "audit"]).await.unwrap();
+                    assert!(audits.contains(r#""value":2"#), "it answered with no audit");
+                }
                 return answer;
             }
             tokio::time::sleep(Duration::from_millis(10)).await;

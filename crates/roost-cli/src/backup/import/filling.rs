@@ -19,7 +19,7 @@ use crate::backup::put_back::Timers;
 use crate::output::{print, printable};
 
 pub struct Filling {
-    header: Header,
+    pub header: Header,
     file: File,
     /// Those that have objects in the file.
     tenants: Vec<String>,

@@ -51,6 +51,7 @@ impl Source {
                 .with_context(|| format!("cannot fill from {}", path.display()))
         };
         let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
+        filling.iter().for_each(|it| header.surroundings.fill_from(&it.header.surroundings));
         // Such an app is needed only to read the objects that its tenant has left behind.
         header.apps.retain(|it, app| !app.is_of_removed_tenant || contents.tenants.contains(it));
         Ok(Self { header, input, filling, contents, keeps_timers: timers == Some(Timers::Then) })

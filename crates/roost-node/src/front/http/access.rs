@@ -27,20 +27,24 @@ const INFORMED_POLL: Duration = Duration::from_millis(5);
 /// These describe the node and the cluster, which an operator must see even on a node that is alone.
 const DESCRIPTIONS: [&str; 3] = ["/v1/cluster", "/v1/admin/node", "/v1/admin/charter"];
 
-/// Holds a request whose answer depends on keys, settings or a restore, until the node can know that it has the
+/// Holds a request whose answer depends on keys or settings, until the node can know that it has the
 /// cluster's latest.
 pub async fn until_informed(node: &Front, request: &Head) -> Result<(), Problem> {
     let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.path());
     let depends = token_in(request).is_some()
         || request.path().starts_with(objects::CALLS)
-        || !["/v1/", "/console/"].iter().any(|it| request.path().starts_with(it))
         || [Name::Origin, Name::ForwardedFor].into_iter().any(|it| request.headers.has(it));
     // A probe needs no token, so one that it brings anyway must not hold it up.
     if only_asks || health::is_probe(request.path()) || !depends {
         return Ok(());
     }
+    until_heard(node).await
+}
+
+/// As [`until_informed`], for any request and in an open cluster too.
+pub async fn until_heard(node: &Front) -> Result<(), Problem> {
     let informed = async {
-        while !node.net.is_informed() {
+        while !node.net.has_heard_from_peers() {
             tokio::time::sleep(INFORMED_POLL).await;
         }
     };

@@ -58,6 +58,10 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     if identity.is_none() && !health::is_probe(path) {
         access::charge_routes_visitor(&node, tenant)?;
     }
+    // No owner stands between a route and an outside service, to refuse for a tenant that is shut.
+    if !node.net.has_heard_from_peers() {
+        access::until_heard(&node).await?;
+    }
     access::require_open(&node, tenant)?;
     let app = node.exec.app_of_route(tenant, method, path);
     let is_another_builds = match app.has_route(method, path) {
