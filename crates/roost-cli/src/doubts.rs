@@ -45,8 +45,6 @@ pub enum Doubt {
     BlockedWork,
     /// An import would delete objects that have schedules, and data or work
     ScheduledObjects,
-    /// Nodes that may be running have not heard that a tenant is shut
-    SilentNodes,
     /// A restored tenant had a continuous backup, and has none
     NoBackup,
     /// A restored tenant had a release, and has none

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::continuous::get::data_in;
 use super::own_state::{Needs, OwnState};
+use crate::doubts::Doubts;
 use crate::remote::{KnownBlocks, Remote};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -99,7 +100,12 @@ impl Surroundings {
     }
 
     /// Before any object of those tenants, whose work may be blocked for a reason.
-    pub async fn bring_blocks(&self, remote: &Remote, shut: &BTreeSet<String>) -> Result<()> {
+    pub async fn bring_blocks(
+        &self,
+        remote: &Remote,
+        shut: &BTreeSet<String>,
+        doubts: &Doubts,
+    ) -> Result<()> {
         let has_others = remote.config.tenants.keys().any(|it| !shut.contains(it));
         let blocks = self.blocks.for_tenants(shut, has_others);
         if shut.is_empty() || blocks.is_empty() {
@@ -107,7 +113,8 @@ impl Surroundings {
         }
         let mut known = KnownBlocks::ask(remote).await?;
         known.list.merge(blocks);
-        known.tell(remote).await?;
+        known.tell(remote, doubts).await?;
+        doubts.settle()?;
         eprintln!("The file's blocks are in force here too. `roost status` lists them.");
         Ok(())
     }

@@ -176,7 +176,7 @@ impl Run<'_> {
     async fn bring(&mut self, shut: &Tenants, floor: Version) -> Result<Tally> {
         let (Source { header, contents, .. }, file) = (&self.source, &self.job.file);
         let remote = &mut self.shards.remote;
-        header.surroundings.bring_blocks(remote, shut).await?;
+        header.surroundings.bring_blocks(remote, shut, self.doubts).await?;
         shapes::admit(remote, header.shapes.clone(), self.options).await?;
         apps::restore(remote, &header.apps, header.time()?, self.options).await?;
         self.shards.order(Order::RaiseFloor(floor)).await?;
