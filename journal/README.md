@@ -124,6 +124,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [route-terms](route-terms.md) | A route keeps its request's key, read and stamp |
 | [doubts](doubts.md) | A command that cannot vouch for its result fails |
 | [warnings-that-were-doubts](warnings-that-were-doubts.md) | Which warnings are doubts, and which stay notes |
+| [routes-like-calls](routes-like-calls.md) | A route has a call's echo and session, and its repeats outlast a deploy |
 | [foreign-answers](foreign-answers.md) | Only a node's answer counts |
 | [trusting-a-store](trusting-a-store.md) | What the backup may believe of its store |
 | [bugs/](bugs) | One file for each bug: who found it, its cause, its fix or why it is still open, and its test |

@@ -12,10 +12,11 @@ A model tester of the clients found it, in Rust and TypeScript apps.
 | Compare no arguments for a route's key | A key that is reused for another seat would get the first seat's answer |
 | Count no null member, at any depth | In a map or in plain JSON, a null entry is data |
 | Count no null argument | Built and undone. We thought that a method could not tell one from an absent one. A model tester showed eight pairs of calls that differ so, each of which got the other's answer. And a new argument with a default was still refused |
-| Compare the client's request in place of the handler's call | Untried. It needs a new field on the wire, and a key that two routes share must still be compared by its call |
+| Compare the client's request in place of the handler's call | A handler whose arguments depend on state would take the first answer to be about its new ones |
+| The same request, other code, and one call's values all among the other's | Built: see [routes-like-calls](../routes-like-calls.md) |
 
-**Fix.** The handler now hears `unknown`, so it undoes no sale. The repeat is still refused.
+**Fix.** From wire version 9 on, such a repeat gets its first answer. If a value differs, the handler gets `key_reused` and hears `unknown`, so it undoes no sale.
 
 **Cost.** A handler that truly reuses a key is no longer told that its call was not applied.
 
-**Tests.** `known_bug_a_route_repeats_its_call_though_a_deploy_has_added_an_optional_argument` and `a_handler_whose_key_is_spent_is_not_told_that_nothing_was_applied`.
+**Tests.** `a_repeat_gets_its_first_answer_though_a_deploy_has_added_or_removed_an_argument`, `known_bug_a_repeat_gets_its_first_answer_though_a_deploy_has_changed_a_value` and `a_handler_whose_key_is_spent_is_not_told_that_nothing_was_applied`.

@@ -21,7 +21,8 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
         let file = move |_| ready(Ok(edge::respond(content_type, text)));
         app = app.with_route(Route::get(path).public(), file);
     }
-    let opening = Route::post("/shop/sales/{sale}").body::<Opening>().returns::<Counts>();
+    let opening =
+        Route::post("/shop/sales/{sale}").self_contained().body::<Opening>().returns::<Counts>();
     app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |_| {
         let (seat_price_cents, has_view) = (SEAT_PRICE_CENTS, true);
         ready(Ok(edge::json(&Terms { takes_cards, seat_price_cents, has_view })))

@@ -52,7 +52,7 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
    * the handler's response, whatever its status. A `Problem`, Roost's or the handler's, throws.
    */
   fetch(path: string, options?: RouteOptions): Promise<Response> {
-    return fetchRoute(this.#connection.gateways, path, options);
+    return fetchRoute(this.#connection, path, options);
   }
 
   /** A page of the ids of the class's objects. It needs a server's token, and asks every shard. */

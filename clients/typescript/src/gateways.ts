@@ -16,6 +16,8 @@ import { isSameCaller } from "./same-caller.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
 const ATTEMPT_TIMEOUT_MS = 6_000;
+/** A route's handler has 30 s. A copy that was sent sooner would run a slow one twice. */
+const ROUTE_TIMEOUT_MS = 32_000;
 /** Nothing shows how far an upload has come, so it gets the time that 128 kbit/s would need. */
 const UPLOAD_BYTES_PER_MS = 16;
 /** A gateway waits no longer for a body. */
@@ -216,8 +218,7 @@ export class Gateways {
     const began = performance.now();
     let [answered, dismissed, timedOut] = [false, false, false];
     const sentBy = began + Math.min(length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
-    // Such an attempt ends early only if probes find its gateway gone.
-    const limitMs = request.mayTakeLong ? Infinity : ATTEMPT_TIMEOUT_MS;
+    const limitMs = request.isToRoute ? ROUTE_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
     const leftMs = () =>
       Math.min(Math.max(sentBy, trickle.lastAt) + limitMs, deadline) - performance.now();
     const checkTime = () => {

@@ -1,19 +1,21 @@
 // Single attempts over HTTP, by the caller's `fetch` or the global one.
 //
-// An answer counts only in a node's form, and if it echoes a word that was made up for its request. That may
-// be missing only once a node's refusal has come that way without it, as from a node of release 0.4.0 or
-// through a proxy that rewrites headers. A success then needs `Roost-Time`, unless the refusal lacked that too.
+// An answer counts only if it echoes a word that was made up for its request. A call's answer has a node's
+// form too, so it may lack the echo once a node's refusal has come that way without one, as through a proxy
+// that rewrites headers. A success then needs `Roost-Time`, unless the refusal lacked that too.
 
 import { RoostError, STALE_STAMP } from "./answer.js";
 import { isAnswer, isProblem, type NodeProblem, NotFromNode, tryJson } from "./forms.js";
 import { randomText } from "./random.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
+import { asHandlerGaveIt, proofIn } from "./route-answer.js";
 import type { Trickle } from "./trickle.js";
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
 const FETCH_AT_IMPORT = globalThis.fetch;
 const FRAGILE_PATH = /^\/v1\/[^?]*%2F[^?]*/;
+const FRAGILE_ROUTE = /^[^?]*(?:%2f|\/\/)[^?]*/i;
 /** Every node refuses what is under it, and every proxy that passes calls passes that. */
 const NO_OBJECT = "/v1/objects/-/-/-";
 const ECHO = /; *echo=(\w*)/;
@@ -24,8 +26,6 @@ type Sign = "echo" | "time" | "form";
 export class Http {
   readonly #custom: Fetch | undefined;
   readonly #signs = new Map<string, Sign>();
-  /** The gateways whose routes' answers are known to come without `Roost-Time`. */
-  readonly #untimed = new Set<string>();
   #wordPrefix: string | undefined;
   #words = 0;
 
@@ -61,8 +61,8 @@ export class Http {
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();
     const init = { method, headers, body, signal: attempt.signal };
-    const reply = request.isRoute
-      ? this.#exchangeWithRoute(gateway, path, init, trickle)
+    const reply = request.route
+      ? this.#exchangeWithRoute(gateway, request, init, trickle)
       : this.#exchange(gateway, request, init, trickle);
     return { reply, cancel: () => attempt.abort(), length: body?.length ?? 0 };
   }
@@ -80,13 +80,11 @@ export class Http {
     const time = headers.get("roost-time") ?? undefined;
     const problem = !ok && isProblem(body) ? body : undefined;
     if (problem === undefined && !(ok && isSuccess(body))) throw new NotFromNode(status);
-    // One is tried again either way, and the other is of a node that has not read the headers.
-    const needsNoEcho = problem !== undefined && (problem.retryable || status === 431);
     const echo = echoIn(headers);
     if (echo === word) this.#signs.set(gateway, "echo");
     else if (
       echo !== undefined ||
-      !(needsNoEcho || (await this.#mayLackEcho(gateway, response, init)))
+      !(needsNoEcho(problem, status) || (await this.#mayLackEcho(gateway, response, init)))
     ) {
       throw new NotFromNode(status);
     }
@@ -95,37 +93,49 @@ export class Http {
     return { body, owner: headers.get("roost-owner") ?? undefined, time, elsewhere };
   }
 
-  /** A handler chooses its own `Content-Type`, so only `Roost-Time` shows that its answer is a node's. */
   async #exchangeWithRoute(
     gateway: string,
-    path: string,
-    init: RequestInit,
+    { path, route }: HttpRequest,
+    init: RequestInit & { headers: Headers },
     trickle: Trickle,
   ): Promise<Success | Failure> {
-    const response = await this.fetch(gateway + path, init);
+    const isRoosts = path.startsWith("/v1/");
+    const word = isRoosts ? this.#askForEcho(init.headers) : this.#nextWord();
+    const response = await this.fetch(gateway + (isRoosts ? path : withWord(path, word)), init);
     const { ok, status, headers, url } = response;
     const text = await readText(response.clone(), trickle);
-    const problem = ok ? undefined : tryJson(text);
-    if (isProblem(problem)) return failure(response, problem);
-    const time = headers.get("roost-time") ?? undefined;
-    if (time !== undefined) this.#untimed.delete(gateway);
-    // A response with no URL is a mock's.
-    else if (url && !this.#untimed.has(gateway)) {
-      const refusal = await this.refusalAt(gateway, init);
-      if (refusal === undefined || refusal.has("roost-timed")) throw new NotFromNode(status);
-      this.#untimed.add(gateway);
-    }
-    const elsewhere = headers.get("roost-elsewhere") ?? undefined;
-    return { body: response, owner: undefined, time, elsewhere };
+    const proof = proofIn(response, word);
+    const body = ok ? undefined : proof?.problem || tryJson(text);
+    const problem = isProblem(body) ? body : undefined;
+    const mayLackIt = needsNoEcho(problem, status) || this.#isMocks(gateway, url);
+    if (!proof && !(mayLackIt && echoIn(headers) === undefined)) throw new NotFromNode(status);
+    if (proof && !this.#signs.has(gateway)) this.#signs.set(gateway, "echo");
+    route?.onSeen(proof?.seen ?? "");
+    if (problem !== undefined) return failure(response, problem);
+    return {
+      body: proof ? asHandlerGaveIt(response, word, gateway + path) : response,
+      owner: undefined,
+      time: headers.get("roost-time") ?? undefined,
+      elsewhere: headers.get("roost-elsewhere") ?? undefined,
+    };
+  }
+
+  #nextWord(): string {
+    // Some runtimes give no random numbers while a module loads.
+    this.#wordPrefix ??= randomText().slice(0, 12);
+    return this.#wordPrefix + (this.#words++).toString(36);
   }
 
   /** It goes in `Accept` and comes back in `Content-Type`, which proxies keep and browsers allow. */
   #askForEcho(headers: Headers): string {
-    // Some runtimes give no random numbers while a module loads.
-    this.#wordPrefix ??= randomText().slice(0, 12);
-    const word = this.#wordPrefix + (this.#words++).toString(36);
+    const word = this.#nextWord();
     headers.set("accept", `*/*; echo=${word}`);
     return word;
+  }
+
+  /** No network has brought a response with no URL, so it is the program's own. */
+  #isMocks(gateway: string, url: string): boolean {
+    return !url && !this.#signs.has(gateway);
   }
 
   async #mayLackEcho(
@@ -134,8 +144,7 @@ export class Http {
     init: RequestInit,
   ): Promise<boolean> {
     const isTimed = headers.has("roost-time");
-    // No network has brought a response with no URL, so it is the program's own, as a mock's is.
-    if (!url && !this.#signs.has(gateway)) return true;
+    if (this.#isMocks(gateway, url)) return true;
     if (isTimed && this.#signs.get(gateway) === "form") this.#signs.set(gateway, "time");
     const isUsual = () => {
       const sign = this.#signs.get(gateway);
@@ -161,6 +170,18 @@ export class Http {
     const isRefusal = isProblem(tryJson(await response.text()));
     return isRefusal && (echoIn(response.headers) ?? word) === word ? response.headers : undefined;
   }
+}
+
+/** One is tried again either way, and the other is of a node that has not read the request's head. */
+function needsNoEcho(problem: NodeProblem | undefined, status: number): boolean {
+  return problem !== undefined && (problem.retryable || status === 431);
+}
+
+/** `Accept` is the handler's to read. And a route may allow caching, but no cache has a new URL. */
+function withWord(target: string, word: string): string {
+  const fragilePath = FRAGILE_ROUTE.exec(target)?.[0];
+  const repeated = fragilePath ? `&roost-path=${encodeURIComponent(fragilePath)}` : "";
+  return `${target}${target.includes("?") ? "&" : "?"}roost-echo=${word}${repeated}`;
 }
 
 function failure({ status, headers }: Response, problem: NodeProblem): Failure {

@@ -185,12 +185,13 @@ export class ObjectHandle<Class extends Methods<Class>> {
   #watch(call: Call, options: WatchOptions | undefined, own?: Partial<Subject>) {
     const { onStatus, signal } = optionsOf(options);
     const { session, sockets } = this.#connection;
+    const { era } = session;
     const subject: Subject = {
       frame: (after) => call.watch(after),
       needsSocket: false,
       read: (snapshot, signal) => this.#read(call, snapshot, signal),
       floor: () => session.floor(this.#target.path),
-      saw: (shown) => this.#saw(shown),
+      saw: (shown) => this.#saw(shown, era),
       ...own,
     };
     const checked = { onStatus: optional("onStatus", "function", onStatus), signal };
@@ -248,19 +249,20 @@ export class ObjectHandle<Class extends Methods<Class>> {
   }
 
   async #send(request: Request, signal: AbortSignal | undefined): Promise<Answer> {
+    const { era } = this.#connection.session;
     try {
       const { body, owner } = await this.#connection.gateways.send<Answer>(request, signal);
-      this.#saw(body);
+      this.#saw(body, era);
       return { result: body.result, version: body.version, owner };
     } catch (error) {
       if (signal?.aborted && error === signal.reason) throw foreign("the call was aborted", error);
-      if (error instanceof RoostError) this.#saw(error);
+      if (error instanceof RoostError) this.#saw(error, era);
       throw error;
     }
   }
 
   /** A refusal shows the object at a version too, and later reads must not fall behind it. */
-  #saw({ version }: Answer | RoostError): void {
-    if (version !== undefined) this.#connection.session.saw(this.#target.path, version);
+  #saw({ version }: Answer | RoostError, era: number): void {
+    if (version !== undefined) this.#connection.session.saw(this.#target.path, version, era);
   }
 }

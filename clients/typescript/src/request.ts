@@ -9,7 +9,7 @@ export interface HttpRequest {
   /** Text is JSON. */
   body?: string | Uint8Array<ArrayBuffer>;
   /** Its success is a `Response`, with whatever status and body its handler gave. */
-  isRoute?: boolean;
+  route?: { onSeen(versions: string): void };
   /** Whether a success has the form that a node gives it. The default is that of a call's answer. */
   isSuccess?: (body: unknown) => boolean;
 }
@@ -20,8 +20,8 @@ export interface Request {
   hasKey?: boolean;
   /** A write that is too large to be sent just to be refused with the time. */
   isLargeWrite?: boolean;
-  /** A gateway may rightly be silent about it for over five seconds. */
-  mayTakeLong?: boolean;
+  /** So a gateway may rightly be silent about it for over five seconds. */
+  isToRoute?: boolean;
   overHttp(stamp: bigint): HttpRequest;
   /** The members of a WebSocket frame, less its `id`, if a frame can say exactly the same. */
   asFrame?(stamp: bigint): string | undefined;

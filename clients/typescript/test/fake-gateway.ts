@@ -38,7 +38,7 @@ export function snapshotsApart(snapshot: Step, other: Step): Step {
   return (response) => (response.req.headers["roost-read"] ? snapshot : other)(response);
 }
 
-/** As a proxy, a cache or a node of release 0.4.0 would answer. */
+/** As a proxy or a cache would answer. */
 export function unechoed(step: Step): Step {
   return (response) => step(response.setHeader("content-type", "application/json"));
 }
@@ -66,7 +66,8 @@ async function serve(test: TestContext, steps: Step[], setAside: (it: IncomingMe
   };
   const server = createServer((request, response) => {
     if (isFrozen || setAside(request)) return;
-    const echo = request.headers.accept?.match(/; echo=.*/)?.[0] ?? "";
+    const word = /(?:; |roost-)echo=(\w+)/.exec(`${request.headers.accept} ${request.url}`)?.[1];
+    const echo = word === undefined ? "" : `; echo=${word}`;
     response.setHeader("content-type", `application/json${echo}`);
     steps[Math.min(requests.push(request.headers), steps.length) - 1]?.(response);
   });

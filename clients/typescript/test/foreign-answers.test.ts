@@ -117,7 +117,7 @@ test("a first answer with a node's form and headers is not a node's without the 
   }
 });
 
-test("a node of release 0.4.0 costs one more request", async (t) => {
+test("a proxy that drops the echo costs one more request", async (t) => {
   const steps = [answer(null, 1), problem(404, "not_applied"), answer(null, 2)];
   const gateway = await fakeGateway(t, ...steps.map(unechoed).map(timed));
   const log = logAt(gateway);

@@ -1,7 +1,18 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { sleep } from "../src/backoff.js";
+import { digestOf } from "../src/digest.js";
 import { nearestFirst, Roost } from "../src/index.js";
-import { fakeGateway, gatewayDeafToProbes, hangUp, problem, type Step } from "./fake-gateway.js";
+import {
+  answer,
+  fakeGateway,
+  gatewayDeafToProbes,
+  hangUp,
+  problem,
+  problemOf,
+  type Step,
+  unechoed,
+} from "./fake-gateway.js";
 import { test } from "./steady-test.js";
 
 const clientOf = (...all: { url: string }[]) => new Roost({ gateways: all.map(({ url }) => url) });
@@ -9,7 +20,7 @@ const clientOf = (...all: { url: string }[]) => new Roost({ gateways: all.map(({
 /** A route that answers with its request's URL and body. */
 function repeating(status: number): Step {
   return async (response) => {
-    const parts = [`${response.req.url} `];
+    const parts = [`${response.req.url?.replace(/.roost-echo=\w+/, "")} `];
     for await (const part of response.req) parts.push(part);
     response.writeHead(status, { "roost-time": "1000000" }).end(parts.join(""));
   };
@@ -28,15 +39,146 @@ test("a route's request keeps its key and its body through every failure and gat
 });
 
 test("a proxy's page is no answer, and a handler's own error is", async (t) => {
-  const refusal = problem(404, "not_applied");
+  const refusal = problem(503, "not_applied");
   const waitingRoom: Step = (response) =>
     response.req.url?.startsWith("/v1/")
-      ? refusal(response.setHeader("roost-timed", "routes"))
-      : response.end("Please wait");
+      ? refusal(response)
+      : unechoed((it) => it.end("Please wait"))(response);
   const [first, second] = [await fakeGateway(t, waitingRoom), await fakeGateway(t, repeating(500))];
   const response = await clientOf(first, second).fetch("/plan");
   assert.deepEqual([response.status, await response.text()], [500, "/plan "]);
   assert.equal(second.requests[0]?.["idempotency-key"], undefined);
+});
+
+/** Adds to the type, after the echo. */
+function saying(more: string, step: Step): Step {
+  return (response) =>
+    step(response.setHeader("content-type", `${response.getHeader("content-type")}; ${more}`));
+}
+
+test("a cache's answer is none, though it has a node's time or a node's error", async (t) => {
+  for (const type of ["application/json", "application/json; echo=7"]) {
+    for (const kept of [repeating(200), problem(409, "not_applied")]) {
+      const cache = await fakeGateway(t, (it) => kept(it.setHeader("content-type", type)));
+      const node = await gatewayDeafToProbes(t, repeating(201));
+      assert.equal((await clientOf(cache, node).fetch("/mine")).status, 201);
+    }
+  }
+});
+
+test("the response has its handler's type, and no sign of the echo", async (t) => {
+  const gateway = await gatewayDeafToProbes(t, saying("seen=hidden", repeating(200)));
+  const response = await clientOf(gateway).fetch("/plan");
+  assert.equal(response.headers.get("content-type"), "application/json");
+  assert.equal(response.url, `${gateway.url}/plan`);
+});
+
+test("a HEAD is sent again after a node's passing error, and throws its final one", async (t) => {
+  const [busy, refusal] = [429, 401].map((status) => {
+    const escaped = Buffer.from(JSON.stringify(problemOf(status)))
+      .toString("hex")
+      .replace(/../g, "%$&");
+    return saying(`problem=${escaped}`, (it) => it.writeHead(status).end());
+  }) as [Step, Step];
+  const roost = clientOf(await gatewayDeafToProbes(t, busy, repeating(404), refusal));
+  assert.equal((await roost.fetch("/plan", { method: "HEAD" })).status, 404);
+  await assert.rejects(roost.fetch("/plan", { method: "HEAD" }), { code: "e401" });
+});
+
+test("a route's path is repeated if a proxy could change it", async (t) => {
+  const roost = clientOf(await gatewayDeafToProbes(t, repeating(200)));
+  const sent = await (await roost.fetch("/halls/a%2F..%2Fb?c=d")).text();
+  assert.equal(sent, "/halls/a%2F..%2Fb?c=d&roost-path=%2Fhalls%2Fa%252F..%252Fb ");
+});
+
+test("an object's digest is the start of a SHA-256", () => {
+  for (let length = 0; length < 400; length++) {
+    const id = "aé€😀".repeat(length % 3) + "x".repeat(length);
+    const expected = createHash("sha256").update(`log/${id}`).digest("hex").slice(0, 24);
+    assert.equal(digestOf(`/v1/objects/log/${encodeURIComponent(id)}`), expected);
+  }
+});
+
+const seeing = (seen: string) => saying(`seen=${seen}`, repeating(200));
+const LOG = digestOf("/v1/objects/log/a");
+
+test("a route's versions join the session, and one that is behind is asked again", async (t) => {
+  const steps = [seeing(`${LOG}.7`), answer(null, 8), seeing(`${LOG}.8.7`), seeing(`${LOG}.8`)];
+  const gateway = await gatewayDeafToProbes(t, ...steps);
+  const roost = clientOf(gateway);
+  await roost.fetch("/log", { json: {}, snapshot: true });
+  await roost.object("log", "a").read("length", {}, { snapshot: true });
+  for (const _ of [1, 2]) await roost.fetch("/log", { snapshot: true });
+  const reads = gateway.requests.map((it) => it["roost-read"]);
+  assert.deepEqual(reads, [undefined, "snapshot", "snapshot", undefined, "snapshot"]);
+  assert.equal(gateway.requests[1]?.["roost-min-version"], "7");
+});
+
+test("a route is not behind a call from before the first route", async (t) => {
+  const gateway = await gatewayDeafToProbes(
+    t,
+    answer(null, 8),
+    seeing(`${LOG}.7`),
+    seeing(`${LOG}.8`),
+  );
+  const roost = clientOf(gateway);
+  await roost.object("log", "a").call("append");
+  await roost.fetch("/log", { snapshot: true });
+  assert.deepEqual(
+    gateway.requests.map((it) => it["roost-read"]),
+    [undefined, "snapshot", undefined],
+  );
+});
+
+test("what a route could not name is read from its owner", async (t) => {
+  for (const [seen, direct] of [
+    ["hidden", "snapshot"],
+    ["more", undefined],
+  ] as const) {
+    const gateway = await gatewayDeafToProbes(t, seeing(seen), answer(null, 8));
+    const roost = clientOf(gateway);
+    await roost.fetch("/log", { json: {} });
+    await roost.fetch("/log", { snapshot: true });
+    await roost.object("log", "a").read("length", {}, { snapshot: true });
+    assert.deepEqual(
+      gateway.requests.map((it) => it["roost-read"]),
+      [undefined, undefined, direct],
+    );
+  }
+});
+
+test("a read that was under way does not stand for what a route could not name", async (t) => {
+  let finishRead = () => {};
+  let onRead = () => {};
+  const held: Step = (response) => {
+    finishRead = () => answer(null, 1)(response);
+    onRead();
+  };
+  const gateway = await gatewayDeafToProbes(t, held, seeing("more"), answer(null, 2));
+  const roost = new Roost({ gateways: [gateway.url], fetch });
+  const [log, hasCome] = [roost.object("log", "a"), new Promise<void>((it) => (onRead = it))];
+  const read = log.read("length");
+  await hasCome;
+  await roost.fetch("/log", { json: {} });
+  finishRead();
+  await read;
+  await log.read("length", {}, { snapshot: true });
+  assert.equal(gateway.requests[2]?.["roost-read"], undefined);
+});
+
+test("a route's request is sent again once no node could still answer it", async (t) => {
+  const [{ now }, wait] = [performance, setTimeout];
+  let skippedMs = 0;
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  t.mock.method(globalThis, "setTimeout", (ring: () => void, ms: number) =>
+    wait(ring, Math.min(ms, 50)),
+  );
+  const frozen: Step = () => {
+    skippedMs = 33_000;
+  };
+  const balancer = await gatewayDeafToProbes(t, frozen, repeating(201));
+  const roost = new Roost({ gateways: [balancer.url], timeoutMs: 45_000 });
+  assert.equal((await roost.fetch("/orders", { json: {} })).status, 201);
 });
 
 test("a problem throws, and a stale stamp is mended", async (t) => {
@@ -52,7 +194,7 @@ test("a problem throws, and a stale stamp is mended", async (t) => {
 test("a request that could never be sent fails at once", async (t) => {
   const gateway = await fakeGateway(t, repeating(200));
   const roost = clientOf(gateway);
-  for (const path of ["orders", "@other.test/", "/a#b"]) {
+  for (const path of ["orders", "@other.test/", "/a#b", "/a/../b", "/a/%2E?b", "/a\\b"]) {
     await assert.rejects(roost.fetch(path), TypeError);
   }
   for (const options of [{ method: "GET", json: 1 }, { body: {} as string }, { method: "TRACE" }]) {

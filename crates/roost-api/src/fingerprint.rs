@@ -274,14 +274,6 @@ mod tests {
         }
     }
 
-    // A handler's call names every argument that its build has.
-    #[test]
-    #[should_panic(expected = "KNOWN BUG")]
-    fn known_bug_a_route_repeats_its_call_though_a_deploy_has_added_an_optional_argument() {
-        let (first, again) = (of("buy", r#"{"seat":7}"#), call("buy", r#"{"seat":7,"note":null}"#));
-        assert!(is_fingerprint_of(first, &again), "KNOWN BUG: it counts as another call");
-    }
-
     #[test]
     fn the_fingerprints_that_release_0_1_0_stored_can_still_be_taken() {
         let (whole, long) = (r#"{"a":[1,-2,"x",null,true]}"#, r#"{"a":100000000000000000001}"#);

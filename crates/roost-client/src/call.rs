@@ -5,10 +5,10 @@ use std::fmt::Display;
 use bytes::Bytes;
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use ring::digest::{Context, SHA256};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{Error, json};
 
@@ -52,13 +52,20 @@ pub(crate) fn version_of(answer: &Result<RawReply, Error>) -> Option<u64> {
     }
 }
 
-/// A class and an id in fixed space, with no realistic chance of a collision.
+/// A class and an id in fixed space, as a route's answer names them: the first 96 bits of a SHA-256.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct ObjectKey(u128);
 
 impl ObjectKey {
     pub fn new(class: &str, id: &str) -> Self {
-        Self(xxh3_128_with_seed(id.as_bytes(), xxh3_64(class.as_bytes())))
+        let mut digest = Context::new(&SHA256);
+        [class, "/", id].iter().for_each(|part| digest.update(part.as_bytes()));
+        let start = *digest.finish().as_ref().first_chunk().expect("it has 32 bytes");
+        Self(u128::from_be_bytes(start) >> 32)
+    }
+
+    pub fn from_hex(digits: &str) -> Option<Self> {
+        u128::from_str_radix(digits, 16).ok().map(Self)
     }
 }
 

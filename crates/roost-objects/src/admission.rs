@@ -39,14 +39,14 @@ impl Owner<'_> {
         } else if barrier.is_full() {
             self.shed(delivery.reply_to, Excess::OfAll);
         } else {
-            barrier.keep(Barred::Write(*delivery));
+            barrier.keep(Barred::Write(delivery));
         }
     }
 
     pub fn review_barrier(&mut self) {
         for barred in self.state.cuts.barrier.lower_if_due(self.txn.cx.now.instant) {
             match barred {
-                Barred::Write(delivery) => self.admit(delivery),
+                Barred::Write(delivery) => self.admit(*delivery),
                 Barred::EffectResult(ticket, result) => self.on_effect_done(ticket, result),
             }
         }

@@ -112,6 +112,7 @@ impl Cores {
             sent: None,
             client_stamp: None,
             rank: roost_core::request::Rank::New,
+            route: None,
         };
         self.inputs.push((NodeId(0), Input::Request(ClientId(0), request)));
         loop {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::mailbox::{Answer, Mailbox};
 use super::retry::Repeat;
-use crate::call::{Call, Mode, version_of};
+use crate::call::{Call, Mode, ObjectKey, version_of};
 use crate::gateways::Gateway;
 use crate::transport::attempt_timeout_of;
 use crate::transport::events::Events;
@@ -222,8 +222,11 @@ impl Follower {
             sleep_until(since + CATCH_UP_AFTER).await;
         }
         while self.mailbox.behind_since() == Some(since) {
-            let answer = self.client.call(&self.call(Mode::Read)).await;
+            let (era, call) = (self.client.session().era(), self.call(Mode::Read));
+            let answer = self.client.call(&call).await;
             if let Some(version) = version_of(&answer) {
+                let object = ObjectKey::new(call.class, call.id);
+                self.client.session().on_owner_read(object, version, era);
                 return self.mailbox.on_read(version, answer);
             }
             sleep(CATCH_UP_AFTER).await;

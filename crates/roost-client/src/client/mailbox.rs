@@ -134,7 +134,9 @@ impl Mailbox {
     pub fn on_read(&self, version: u64, answer: Answer) {
         let digest = digest_of(&answer);
         self.fill(|contents| {
-            if contents.highest < Some(version) {
+            // The session may have dropped this very version, not knowing that it was the newest.
+            let was_dropped = contents.highest == Some(version) && contents.behind_since.is_some();
+            if contents.highest < Some(version) || was_dropped {
                 contents.put(version, answer, digest);
             }
         });

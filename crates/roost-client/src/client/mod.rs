@@ -10,6 +10,7 @@ mod mailbox;
 mod object;
 mod requests;
 mod retry;
+mod route_versions;
 mod session;
 mod status;
 mod watch;
@@ -204,11 +205,11 @@ impl Client {
     /// Whether a watch may show this version, which then counts as seen.
     pub(crate) fn show(&self, object: ObjectKey, version: u64) -> bool {
         let mut session = self.session();
-        let is_behind = session.floor_of_watch(object) > version;
-        if !is_behind {
+        let may_show = session.may_watch_show(object, version);
+        if may_show {
             session.observe(object, version, Instant::now().into_std());
         }
-        !is_behind
+        may_show
     }
 }
 

@@ -6,6 +6,7 @@ use http::Method;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
 use super::retry::{Repeat, Retries};
 use super::session::Floor;
@@ -98,7 +99,7 @@ impl<'a> Object<'a> {
         method: &str,
         args: &impl Serialize,
     ) -> Result<Reply<R>, Error> {
-        let mode = match self.client.session().floor(self.key) {
+        let mode = match self.client.session().floor(self.key, Instant::now().into_std()) {
             Floor::Any => Mode::Snapshot { min_version: None },
             Floor::Version(version) => Mode::Snapshot { min_version: Some(version) },
             Floor::Forgotten => Mode::Read,

@@ -1,16 +1,27 @@
 //! Requests other than calls of objects: those to an app's routes, and admin calls.
 
+use std::borrow::Cow;
+use std::sync::Mutex;
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::{HeaderValue, Method};
+use percent_encoding::utf8_percent_encode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use super::retry::{Repeat, Retries};
-use crate::call::encode;
+use super::route_versions::RouteVersions;
+use crate::call::{ESCAPED, encode};
 use crate::gateways::Gateway;
 use crate::transport::http::READ;
 use crate::transport::provenance::Form;
+use crate::transport::time_to_upload;
 use crate::{Client, Error, json};
+
+/// A route's handler has 30 s. A copy that was sent sooner would run a slow one twice.
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(32);
 
 /// What a request asks for beside its answer.
 #[derive(Clone, Copy)]
@@ -61,12 +72,17 @@ impl Client {
     }
 
     /// A `GET` of a route, whose handler may then read nearby copies. Those are at most 2 s stale, and
-    /// may be behind what this client has seen.
+    /// never behind what this client has seen: if one is, the request is sent again, for the owners.
     pub async fn request_snapshot<R: DeserializeOwned>(&self, path: &str) -> Result<R, Error> {
-        read(&self.send(Method::GET, path, &(), Wish::Snapshots).await?)
+        if self.session().may_ask_route_for_copies(Instant::now().into_std()) {
+            let (answer, seen) = self.ask(Method::GET, path, &(), Wish::Snapshots).await;
+            if answer.as_ref().is_err_and(Error::is_passing) || self.take_in(&seen) {
+                return read(&answer?);
+            }
+        }
+        self.request(Method::GET, path, &()).await
     }
 
-    /// One attempt may take all of the client's patience.
     async fn send(
         &self,
         method: Method,
@@ -74,7 +90,31 @@ impl Client {
         body: &impl Serialize,
         wish: Wish<'_>,
     ) -> Result<Bytes, Error> {
-        let (http, body, form) = (&self.0.http, encode(body)?, Form::of_path(path));
+        let (answer, seen) = self.ask(method, path, body, wish).await;
+        self.take_in(&seen);
+        answer
+    }
+
+    /// Says whether none of the versions was behind the session.
+    fn take_in(&self, seen: &RouteVersions) -> bool {
+        self.session().observe_route(seen, Instant::now().into_std())
+    }
+
+    /// Also gives what the handler saw for its last answer.
+    async fn ask(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+        wish: Wish<'_>,
+    ) -> (Result<Bytes, Error>, RouteVersions) {
+        let body = match encode(body) {
+            Ok(body) => body,
+            Err(error) => return (Err(error), RouteVersions::default()),
+        };
+        let (http, form, seen) = (&self.0.http, Form::of_path(path), &Mutex::new(None));
+        let last_seen = || seen.lock().expect("nothing panics under this lock");
+        let path = &*if form == Form::Route { guarded(path) } else { path.into() };
         let (method, body) = (&method, body.as_deref());
         let key = if let Wish::Once(key) = wish { Some(key) } else { None };
         let is_stamped = key.is_some() || form == Form::Route && !method.is_safe();
@@ -90,7 +130,9 @@ impl Client {
                 Wish::Snapshots => head.with(&READ, HeaderValue::from_static("snapshot")),
                 Wish::Nothing | Wish::Once(_) => head,
             };
-            http.exchange(endpoint, head.finish(body)?, form).await
+            let mut answer = http.ask(endpoint, head.finish(body)?, form).await?;
+            *last_seen() = answer.head.seen.take();
+            answer.into_reply()
         };
         let repeat = match method.is_safe() || key.is_some() {
             true => Repeat::Idempotent,
@@ -98,7 +140,24 @@ impl Client {
         };
         let retries =
             Retries::new(&self.0, 0, repeat).uploading(body.map_or(0, |it| it.get().len()));
-        Ok(self.retrying_by(retries, self.0.patience, attempt).await?.body)
+        // An admin's call may take all of the client's patience.
+        let limit = match form {
+            Form::Route => ROUTE_TIMEOUT + time_to_upload(body.map_or(0, |it| it.get().len())),
+            _ => self.0.patience,
+        };
+        let answer = self.retrying_by(retries, limit, attempt).await.map(|it| it.body);
+        (answer, RouteVersions::parse(last_seen().as_deref().unwrap_or_default()))
+    }
+}
+
+/// Repeats a route's path in its query, if a proxy that unescapes and tidies it would change its meaning.
+fn guarded(target: &str) -> Cow<'_, str> {
+    let (path, sign) = target.split_once('?').map_or((target, '?'), |(path, _)| (path, '&'));
+    let plain = path.to_ascii_lowercase().replace("%2e", ".");
+    let has_dots = plain.split('/').any(|part| matches!(part, "." | ".."));
+    match has_dots || plain.contains("%2f") || plain.contains("//") {
+        true => format!("{target}{sign}roost-path={}", utf8_percent_encode(path, ESCAPED)).into(),
+        false => target.into(),
     }
 }
 

@@ -4,12 +4,15 @@
 //! and may be forgotten. Versions therefore live in two generations, each at least that long.
 //!
 //! A watch's feed can be staler than that, so a watched object's version is never forgotten.
+//!
+//! What a route has seen and could not name is read from its owner until every snapshot has it.
 
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use super::route_versions::{Named, RouteVersions};
 use crate::call::ObjectKey;
 
 /// The bound on staleness, with room for clocks that run at different rates.
@@ -31,11 +34,19 @@ pub(crate) struct Session {
     previous: Generation,
     has_forgotten: bool,
     watched: HashMap<ObjectKey, Watched>,
+    /// Until then a copy may lack what a route has seen of objects that only routes can reach.
+    hidden_until: Instant,
+    /// The same, of any object.
+    blind_until: Instant,
+    /// How many answers of routes have had more objects than they could name.
+    era: u64,
 }
 
 struct Watched {
     watches: usize,
     version: u64,
+    /// Unless it is the session's, `version` may be too low.
+    era: u64,
 }
 
 #[derive(Default)]
@@ -47,7 +58,42 @@ struct Generation {
 impl Session {
     pub fn new(now: Instant) -> Self {
         let (current, previous, has_forgotten, watched) = Default::default();
-        Self { began: now, current, previous, has_forgotten, watched }
+        let (began, hidden_until, blind_until) = (now, now, now);
+        Self { began, current, previous, has_forgotten, watched, hidden_until, blind_until, era: 0 }
+    }
+
+    /// Says whether none of the versions was behind the session.
+    pub fn observe_route(&mut self, seen: &RouteVersions, now: Instant) -> bool {
+        let is_current = |named: &Named| match self.floor(named.object, now) {
+            Floor::Any => true,
+            Floor::Version(floor) => named.lowest >= floor,
+            Floor::Forgotten => false,
+        };
+        let are_current = !seen.has_more && seen.named.iter().all(is_current);
+        seen.named.iter().for_each(|it| self.observe(it.object, it.highest, now));
+        if seen.has_hidden || seen.has_more {
+            self.hidden_until = now + GENERATION;
+        }
+        if seen.has_more {
+            (self.blind_until, self.has_forgotten) = (now + GENERATION, true);
+            self.era += 1;
+        }
+        are_current
+    }
+
+    pub fn may_ask_route_for_copies(&self, now: Instant) -> bool {
+        now >= self.hidden_until
+    }
+
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    /// Takes a watched object's version from an owner read that began in `era`.
+    pub fn on_owner_read(&mut self, object: ObjectKey, version: u64, era: u64) {
+        if let Some(watched) = self.watched.get_mut(&object).filter(|it| it.era < era) {
+            (watched.version, watched.era) = (version.max(watched.version), era);
+        }
     }
 
     pub fn observe(&mut self, object: ObjectKey, version: u64, now: Instant) {
@@ -71,7 +117,10 @@ impl Session {
         }
     }
 
-    pub fn floor(&self, object: ObjectKey) -> Floor {
+    pub fn floor(&self, object: ObjectKey, now: Instant) -> Floor {
+        if now < self.blind_until {
+            return Floor::Forgotten;
+        }
         let mut highest = None;
         for generation in [&self.current, &self.previous] {
             match generation.versions.get(&object) {
@@ -83,9 +132,10 @@ impl Session {
     }
 
     /// Says whether the watch's floor holds all that the session has ever seen of the object.
-    pub fn begin_watch(&mut self, object: ObjectKey) -> bool {
-        let version = if let Floor::Version(version) = self.floor(object) { version } else { 0 };
-        self.watched.entry(object).or_insert(Watched { watches: 0, version }).watches += 1;
+    pub fn begin_watch(&mut self, object: ObjectKey, now: Instant) -> bool {
+        let version = if let Floor::Version(seen) = self.floor(object, now) { seen } else { 0 };
+        let new = Watched { watches: 0, version, era: self.era };
+        self.watched.entry(object).or_insert(new).watches += 1;
         !self.has_forgotten
     }
 
@@ -98,8 +148,9 @@ impl Session {
         }
     }
 
-    pub fn floor_of_watch(&self, object: ObjectKey) -> u64 {
-        self.watched.get(&object).expect("the watch has begun").version
+    pub fn may_watch_show(&self, object: ObjectKey, version: u64) -> bool {
+        let watched = self.watched.get(&object).expect("the watch has begun");
+        watched.era == self.era && version >= watched.version
     }
 }
 
@@ -117,11 +168,42 @@ mod tests {
         let mut session = Session::new(start);
         session.observe(cart(0), 7, start + GENERATION / 2);
         session.observe(cart(0), 5, start + GENERATION);
-        assert_eq!(session.floor(cart(0)), Floor::Version(7));
+        assert_eq!(session.floor(cart(0), start), Floor::Version(7));
 
         session.observe(cart(1), 1, start + GENERATION * 2);
         session.observe(cart(1), 1, start + GENERATION * 3);
-        assert_eq!(session.floor(cart(0)), Floor::Any);
+        assert_eq!(session.floor(cart(0), start), Floor::Any);
+    }
+
+    #[test]
+    fn what_a_route_could_not_name_is_read_from_owners_until_every_snapshot_has_it() {
+        let (start, hall) = (Instant::now(), cart(0));
+        for (seen, floor) in [("hidden", Floor::Any), ("more", Floor::Forgotten)] {
+            let mut session = Session::new(start);
+            session.observe_route(&RouteVersions::parse(seen), start);
+            let [before, after] = [start + GENERATION / 2, start + GENERATION];
+            assert_eq!(
+                [session.floor(hall, before), session.floor(hall, after)],
+                [floor, Floor::Any]
+            );
+            assert_eq!(
+                [before, after].map(|it| session.may_ask_route_for_copies(it)),
+                [false, true]
+            );
+        }
+    }
+
+    #[test]
+    fn a_watch_then_waits_for_an_owner_read_that_began_after_the_routes_answer() {
+        let (now, hall) = (Instant::now(), cart(0));
+        let mut session = Session::new(now);
+        session.begin_watch(hall, now);
+        let earlier = session.era();
+        session.observe_route(&RouteVersions::parse("more"), now);
+        session.on_owner_read(hall, 1, earlier);
+        assert!(!session.may_watch_show(hall, 9));
+        session.on_owner_read(hall, 2, session.era());
+        assert_eq!([1, 2].map(|it| session.may_watch_show(hall, it)), [false, true]);
     }
 
     #[test]
@@ -131,7 +213,7 @@ mod tests {
         for number in 0..=OBJECTS_PER_GENERATION {
             session.observe(cart(number), 1, now);
         }
-        assert_eq!(session.floor(cart(0)), Floor::Version(1));
-        assert_eq!(session.floor(cart(OBJECTS_PER_GENERATION)), Floor::Forgotten);
+        assert_eq!(session.floor(cart(0), now), Floor::Version(1));
+        assert_eq!(session.floor(cart(OBJECTS_PER_GENERATION), now), Floor::Forgotten);
     }
 }

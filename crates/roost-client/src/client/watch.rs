@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::follower::Follower;
 use super::status::StatusReceiver;
@@ -31,7 +32,7 @@ pub struct Watch<R> {
 impl<R: DeserializeOwned> Watch<R> {
     pub(crate) fn new(client: Client, names: [&str; 3], args: Option<Box<RawValue>>) -> Self {
         let object = ObjectKey::new(names[0], names[1]);
-        let lacks_floor = !client.session().begin_watch(object);
+        let lacks_floor = !client.session().begin_watch(object, Instant::now().into_std());
         let (names, mailbox) = (names.map(str::to_owned), Arc::default());
         let follower = Follower { client, names, args, mailbox, lacks_floor: lacks_floor.into() };
         Self {

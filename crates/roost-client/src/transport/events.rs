@@ -10,7 +10,6 @@ use super::differences::LastBody;
 use super::head::Head;
 use super::http::{Endpoint, Http};
 use super::proof::{Heartbeats, PROVE_EVERY, Proofs};
-use super::provenance::Form;
 use super::response::Response;
 use crate::call::RawReply;
 use crate::moment::Moment;
@@ -46,7 +45,7 @@ impl Events {
             return Err(answer.problem().map_or_else(|| foreign(&answer.body), Error::from));
         } else if is_stalled {
             return Err(Error::stalled());
-        } else if time.is_none() && !http.may_lack_time(gateway, Form::Call).await? {
+        } else if time.is_none() && !http.may_lack_time(gateway).await? {
             return Err(foreign(b""));
         }
         let heartbeats = Heartbeats::new(asked_at);

@@ -1,6 +1,7 @@
 //! The head of a response, as far as a client acts on it.
 
 use http::StatusCode;
+use percent_encoding::percent_decode;
 
 #[derive(Default)]
 pub(crate) struct Head {
@@ -11,10 +12,12 @@ pub(crate) struct Head {
     pub needs_renewal: bool,
     /// The cluster's time, unless a proxy has dropped it.
     pub time: Option<u64>,
-    /// It is an error that says that every node's routes tell the time too.
-    pub times_routes: bool,
     /// The word that it repeats from the request, if any.
     pub echo: Option<u64>,
+    /// The versions that a route's handler has seen.
+    pub seen: Option<String>,
+    /// The body that an error lacks, if the request was a `HEAD`.
+    pub problem: Option<Box<[u8]>>,
     pub owner: Option<String>,
     /// The neighbours that a limping gateway names.
     pub elsewhere: Option<String>,
@@ -34,21 +37,27 @@ impl Head {
             b"roost-watch" => self.is_stalled = value == b"stalled",
             b"roost-renewals" => self.needs_renewal = value == b"on",
             b"roost-time" => self.time = parse(value),
-            b"roost-timed" => self.times_routes = value == b"routes",
-            b"content-type" => self.echo = echo_in(value),
+            b"content-type" | b"roost-echo" => self.add_echo(value),
             b"roost-owner" => self.owner = parse(value),
             b"roost-elsewhere" => self.elsewhere = parse(value),
             b"retry-after" => self.retry_after_seconds = parse(value),
             _ => {}
         }
     }
-}
 
-/// One that this client cannot have made up is another's, and reads as zero.
-fn echo_in(content_type: &[u8]) -> Option<u64> {
-    let mut parameters = content_type.split(|&byte| byte == b';');
-    let word = parameters.find_map(|it| it.trim_ascii().strip_prefix(b"echo="))?;
-    Some(parse(word).unwrap_or(0))
+    /// The last counts, since a handler may have passed on another cluster's type.
+    fn add_echo(&mut self, parameters: &[u8]) {
+        for parameter in parameters.split(|&byte| byte == b';').map(<[u8]>::trim_ascii) {
+            if let Some(word) = parameter.strip_prefix(b"echo=") {
+                // One that this client cannot have made up is another's, and reads as zero.
+                (self.echo, self.seen) = (Some(parse(word).unwrap_or(0)), None);
+            } else if let Some(versions) = parameter.strip_prefix(b"seen=") {
+                self.seen = parse(versions);
+            } else if let Some(problem) = parameter.strip_prefix(b"problem=") {
+                self.problem = Some(percent_decode(problem).collect());
+            }
+        }
+    }
 }
 
 fn parse<T: std::str::FromStr>(value: &[u8]) -> Option<T> {

@@ -171,16 +171,13 @@ impl Http {
             (&BIRTH_SITE, "roost-birth-site=", birth_site),
         ];
         path.reserve(WRITE_QUERY_BYTES);
-        let has_query = path.contains('?');
-        let mut separator = if has_query { "&" } else { "?" };
-        // A node of 0.2.0 would read these as part of an admin call's last parameter. No such call uses a key.
-        let is_admins = has_query && path.starts_with("/v1/admin/");
-        for (_, parameter, value) in fields.into_iter().filter(|_| !is_admins) {
+        let mut separator = if path.contains('?') { "&" } else { "?" };
+        for (_, parameter, value) in fields {
             let Some(value) = value else { continue };
             path.extend([std::mem::replace(&mut separator, "&"), parameter]);
             path.extend(utf8_percent_encode(value, ESCAPED));
         }
-        if let Some(repeated) = fragile_path(&path).filter(|_| !is_admins) {
+        if let Some(repeated) = fragile_path(&path) {
             path += &format!("&roost-path={}", utf8_percent_encode(repeated, ESCAPED));
         }
         let head = self.head(method, gateway, path);
@@ -232,23 +229,23 @@ impl Http {
     pub async fn exchange(
         &self,
         gateway: &Endpoint,
-        mut request: Request,
+        request: Request,
         form: Form,
     ) -> Result<RawReply, Error> {
-        let word = form.ask_for_echo(&mut request);
+        self.ask(gateway, request, form).await?.into_reply()
+    }
+
+    /// The same, but gives an error as the node has sent it.
+    pub async fn ask(
+        &self,
+        gateway: &Endpoint,
+        mut request: Request,
+        form: Form,
+    ) -> Result<Whole, Error> {
+        let word = form.ask_for_echo(&mut request)?;
         let answer = self.round_trip(gateway, request).await?;
         self.require_from_node(gateway, (form, word), &answer).await?;
-        if let Some(problem) = answer.problem() {
-            return Err(problem.into());
-        }
-        match answer.head.status {
-            status if status.is_success() => {
-                Ok(RawReply { body: answer.body, owner: answer.head.owner })
-            }
-            status => {
-                Err(answer.with_retry_after(Problem::of_handler(status, &answer.body)).into())
-            }
-        }
+        Ok(answer)
     }
 
     async fn round_trip(&self, gateway: &Endpoint, request: Request) -> Result<Whole, Error> {

@@ -1,8 +1,8 @@
 //! Tells a node's answer from that of a proxy or a waiting room in its place, which is no answer.
 //!
-//! An answer needs a node's form, and under `/v1/` it must echo a word that was made up for its request. A
-//! route's answer is its handler's, and needs `Roost-Time`. Either may be missing only once a node's refusal
-//! has come that way without it, as from a node of release 0.4.0 or through a proxy that rewrites headers.
+//! An answer must echo a word that was made up for its request. A route's has no other sign. Roost's own
+//! answers have a form too, so they may lack the echo once a node's refusal has come that way without one,
+//! as through a proxy that rewrites headers. A success then needs `Roost-Time`, unless the refusal lacked that too.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -26,13 +26,19 @@ pub(crate) enum Form {
     Call,
     /// Any success, at another path under `/v1/`.
     Api,
-    /// Anything at all. Release 0.4.0 sends no `Roost-Time` with it.
+    /// Its health or its metrics. Release 0.5.0, which commands ask during an upgrade, echoes nothing there.
+    Probe,
+    /// Anything at all.
     Route,
 }
 
 impl Form {
     pub fn of_path(path: &str) -> Self {
-        if path.starts_with("/v1/") { Self::Api } else { Self::Route }
+        match path {
+            "/healthz" | "/readyz" | "/metrics" => Self::Probe,
+            _ if path.starts_with("/v1/") => Self::Api,
+            _ => Self::Route,
+        }
     }
 
     fn fits(self, Whole { head, body }: &Whole) -> bool {
@@ -49,7 +55,7 @@ impl Form {
                     && serde_json::from_slice::<Success>(body).is_ok()
             }
             Self::Api => head.status.is_success(),
-            Self::Route => true,
+            Self::Probe | Self::Route => true,
         }
     }
 }
@@ -76,8 +82,12 @@ impl Way {
 
 impl Form {
     /// Returns the word that the answer is to echo.
-    pub(super) fn ask_for_echo(self, request: &mut Request) -> Option<u64> {
-        (self != Self::Route).then(|| request.ask_for_echo())
+    pub(super) fn ask_for_echo(self, request: &mut Request) -> Result<Option<u64>, Error> {
+        match self {
+            Self::Call | Self::Api => Ok(Some(request.ask_for_echo())),
+            Self::Probe => Ok(None),
+            Self::Route => request.ask_route_for_echo().map(Some),
+        }
     }
 }
 
@@ -92,7 +102,10 @@ impl Http {
         let is_from_node = match (word, problem) {
             (_, None) if !form.fits(answer) => false,
             (Some(_), _) if echo.is_some() => {
-                Way::rule_out(&gateway.way.lacks_echo);
+                // A route's word has come by another way than `Accept`.
+                if form != Form::Route {
+                    Way::rule_out(&gateway.way.lacks_echo);
+                }
                 *echo == word
             }
             (None, Some(_)) => true,
@@ -100,10 +113,11 @@ impl Http {
             (_, Some(problem)) if problem.retryable => true,
             // A node that has not read the headers cannot echo one.
             (_, Some(problem)) if problem.status == 431 => true,
+            _ if form == Form::Route => false,
             (Some(_), problem) => {
                 self.may_lack_echo(gateway, time.is_some() || problem.is_some()).await?
             }
-            (None, None) => time.is_some() || self.may_lack_time(gateway, form).await?,
+            (None, None) => time.is_some() || self.may_lack_time(gateway).await?,
         };
         match is_from_node {
             true => Ok(()),
@@ -118,17 +132,9 @@ impl Http {
         Ok(is_usual() || self.try_way(gateway).await?.is_some() && is_usual())
     }
 
-    pub(super) async fn may_lack_time(
-        &self,
-        gateway: &Endpoint,
-        form: Form,
-    ) -> Result<bool, Error> {
-        if form != Form::Route && gateway.way.lacks_time.load(Relaxed) {
-            return Ok(true);
-        }
-        let lacks_it =
-            |head: Head| head.time.is_none() || form == Form::Route && !head.times_routes;
-        Ok(self.try_way(gateway).await?.is_some_and(lacks_it))
+    pub(super) async fn may_lack_time(&self, gateway: &Endpoint) -> Result<bool, Error> {
+        Ok(gateway.way.lacks_time.load(Relaxed)
+            || self.try_way(gateway).await?.is_some_and(|head| head.time.is_none()))
     }
 
     /// Learns from a node's refusal, if one comes, what answers lack on this way.

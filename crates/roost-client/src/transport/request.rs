@@ -68,12 +68,20 @@ impl Draft {
 impl Request {
     /// Returns the word that a node will repeat.
     pub fn ask_for_echo(&mut self) -> u64 {
-        let word = fastrand::u64(1..1 << 48);
+        let word = new_word();
         let accept = ["*/*; echo=", itoa::Buffer::new().format(word)].concat();
         let mut accept = HeaderValue::try_from(accept).expect("it is plain text");
         accept.set_sensitive(true);
         self.headers.push((&ECHO, accept));
         word
+    }
+
+    /// The same for a route, whose `Accept` is its handler's and whose answer a cache may keep.
+    pub fn ask_route_for_echo(&mut self) -> Result<u64, Error> {
+        let (word, sign) = (new_word(), if self.target.query().is_some() { '&' } else { '?' });
+        let target = format!("{}{sign}roost-echo={word}", self.target).try_into();
+        self.target = target.map_err(|error| Error::Invalid(format!("bad request: {error}")))?;
+        Ok(word)
     }
 
     pub fn head_for_http2<'a>(&'a self, gateway: &'a Uri) -> Fields<'a> {
@@ -100,4 +108,8 @@ impl Request {
         request.headers_mut().extend(self.headers.into_iter().map(|(name, it)| (name.clone(), it)));
         request
     }
+}
+
+fn new_word() -> u64 {
+    fastrand::u64(1..1 << 48)
 }

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use super::head::Head;
 use super::http::Endpoint;
 use super::http2;
+use crate::call::RawReply;
 use crate::{Error, Outcome, Problem};
 
 pub(crate) struct Response {
@@ -69,6 +70,9 @@ impl Response {
             rest.insert(0, body);
             body = rest.concat().into();
         }
+        if let Some(problem) = self.head.problem.take().filter(|_| body.is_empty()) {
+            body = problem.into();
+        }
         Ok(Whole { head: self.head, body })
     }
 }
@@ -79,7 +83,19 @@ impl Whole {
         Problem::of_node(self.head.status, &self.body).map(|it| self.with_retry_after(it))
     }
 
-    pub fn with_retry_after(&self, problem: Problem) -> Problem {
+    pub fn into_reply(self) -> Result<RawReply, Error> {
+        match (self.problem(), self.head.status) {
+            (Some(problem), _) => Err(problem.into()),
+            (None, status) if status.is_success() => {
+                Ok(RawReply { body: self.body, owner: self.head.owner })
+            }
+            (None, status) => {
+                Err(self.with_retry_after(Problem::of_handler(status, &self.body)).into())
+            }
+        }
+    }
+
+    fn with_retry_after(&self, problem: Problem) -> Problem {
         let retry_after = self.head.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
         Problem { retry_after, ..problem }
     }

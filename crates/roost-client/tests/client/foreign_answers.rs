@@ -10,9 +10,7 @@ use crate::watches::socket_gateway;
 
 type Heads = &'static [(&'static str, &'static str)];
 const TIMED: Heads = &[("roost-time", "0")];
-const TIMED_ON_ROUTES_TOO: Heads = &[("roost-time", "0"), ("roost-timed", "routes")];
-
-const OF_RELEASE_0_4: Heads = &[("roost-time", "0"), ("content-type", "application/json")];
+const UNECHOED: Heads = &[("roost-time", "0"), ("content-type", "application/json")];
 const CACHED: Heads = &[("roost-time", "0"), ("content-type", "application/json; echo=7")];
 
 const FOREIGN: [(u16, &str); 13] = [
@@ -97,7 +95,7 @@ async fn a_success_that_lacks_the_header_which_its_gateway_used_to_send_is_not_a
 async fn a_first_answer_with_a_nodes_form_and_headers_is_not_a_nodes_without_the_echo() {
     for stale in [success(99), problem(409, "not_applied")] {
         let script = vec![stale.clone(), problem(404, "not_applied"), success(2)];
-        let kept_for_curl = |nth| if nth == 0 { OF_RELEASE_0_4 } else { TIMED };
+        let kept_for_curl = |nth| if nth == 0 { UNECHOED } else { TIMED };
         assert_eq!(write(&Gateway::with_heads(script, kept_for_curl).await.client()).await, 2);
 
         let kept_for_a_client = |nth| if nth == 0 { CACHED } else { TIMED };
@@ -107,9 +105,9 @@ async fn a_first_answer_with_a_nodes_form_and_headers_is_not_a_nodes_without_the
 }
 
 #[tokio::test]
-async fn a_node_of_release_0_4_costs_one_more_request() {
+async fn a_proxy_that_drops_the_echo_costs_one_more_request() {
     let script = vec![success(1), problem(404, "not_applied"), success(2)];
-    let gateway = Gateway::with_heads(script, |_| OF_RELEASE_0_4).await;
+    let gateway = Gateway::with_heads(script, |_| UNECHOED).await;
     let client = gateway.client();
     assert_eq!([write(&client).await, write(&client).await], [1, 2]);
     assert_eq!(gateway.writes().len(), 2);
@@ -122,17 +120,16 @@ async fn assumed_nothing_on_the_way_copies_a_nodes_echo() {
 }
 
 #[tokio::test]
-async fn a_routes_answer_may_lack_the_header_only_while_some_node_sends_none() {
-    let script = vec![(200, "7".to_owned()), problem(404, "not_applied")];
-    let ask = async |heads| {
-        let client = Gateway::with_heads(script.clone(), heads).await.client();
-        client.request::<u8>(Method::POST, "/seats", &()).await.map_err(|it| it.outcome())
-    };
-    assert_eq!(ask(|nth| if nth == 0 { &[] } else { TIMED }).await, Ok(7));
-    assert_eq!(
-        ask(|nth| if nth == 0 { &[] } else { TIMED_ON_ROUTES_TOO }).await,
-        Err(Outcome::Unknown)
-    );
+async fn a_routes_answer_needs_the_echo_whatever_else_it_has_and_whatever_a_refusal_lacks() {
+    let heads: [fn(usize) -> Heads; 3] = [|_| &[], |_| UNECHOED, |_| CACHED];
+    for heads in heads {
+        for first in [(200, "7".to_owned()), problem(409, "not_applied")] {
+            let gateway =
+                Gateway::with_heads(vec![first, problem(503, "not_applied")], heads).await;
+            let answer = gateway.client().request::<u8>(Method::POST, "/seats", &()).await;
+            assert!(matches!(answer, Err(Error::Unreachable { outcome: Outcome::Unknown, .. })));
+        }
+    }
 }
 
 #[tokio::test]

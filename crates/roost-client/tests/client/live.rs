@@ -166,7 +166,7 @@ impl Live {
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
         };
         let body = StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed());
-        Ok(of_node(request.headers()).body(body).unwrap())
+        Ok(of_node(&request).body(body).unwrap())
     }
 
     async fn serve_socket(&self, stream: TcpStream) -> Option<()> {

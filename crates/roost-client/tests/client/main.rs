@@ -6,6 +6,7 @@ mod fussy_proxies;
 mod live;
 mod outcomes;
 mod plain_proxies;
+mod routes;
 mod scripted;
 mod slow_links;
 mod stamps;

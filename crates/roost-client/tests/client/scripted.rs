@@ -56,7 +56,7 @@ impl Gateway {
                 heads.iter().fold(Response::builder(), |it, head| it.header(head.0, head.1));
             let has = |name| heads.iter().any(|it| it.0 == name);
             if has("roost-time") && !has("content-type") {
-                response = response.header("content-type", echoing_type(request.headers()));
+                response = response.header("content-type", echoing_type(&request));
             }
             seen.push(request.into_parts().0);
             let rest = stream::pending().take(usize::from(status == ENDLESS));
@@ -102,14 +102,17 @@ impl Gateway {
     }
 }
 
-/// The head of a node's answer to a request with these headers.
-pub fn of_node(request: &http::HeaderMap) -> http::response::Builder {
+/// The head of a node's answer to the request.
+pub fn of_node<B>(request: &Request<B>) -> http::response::Builder {
     Response::builder().header("roost-time", "0").header("content-type", echoing_type(request))
 }
 
-fn echoing_type(request: &http::HeaderMap) -> String {
-    let accept = request.get("accept").map_or("", |it| it.to_str().unwrap());
-    format!("application/json{}", accept.strip_prefix("*/*").unwrap_or_default())
+fn echoing_type<B>(request: &Request<B>) -> String {
+    let accept = request.headers().get("accept").map_or("", |it| it.to_str().unwrap());
+    match request.uri().query().and_then(|it| it.split_once("roost-echo=")) {
+        Some((_, word)) => format!("application/json; echo={word}"),
+        None => format!("application/json{}", accept.strip_prefix("*/*").unwrap_or_default()),
+    }
 }
 
 pub async fn listen() -> (TcpListener, String) {

@@ -114,8 +114,7 @@ async fn reading_gateway(writes: Arc<AtomicUsize>) -> String {
             writes.fetch_add((request.method() == Method::POST).into(), Relaxed);
             tokio::spawn(async move {
                 while request.body_mut().data().await.is_some() {}
-                let mut body =
-                    reply.send_response(of_node(request.headers()).body(()).unwrap(), false)?;
+                let mut body = reply.send_response(of_node(&request).body(()).unwrap(), false)?;
                 body.send_data(r#"{"result":null,"version":1}"#.into(), true)
             });
         }

@@ -102,8 +102,7 @@ async fn a_watch_leaves_a_connection_that_has_frozen() {
             let mut connection = h2::server::handshake(socket).await.unwrap();
             let (request, mut reply) = connection.accept().await.unwrap().unwrap();
             version += u64::from(request.uri().path() != "/healthz");
-            let mut body =
-                reply.send_response(of_node(request.headers()).body(()).unwrap(), false).unwrap();
+            let mut body = reply.send_response(of_node(&request).body(()).unwrap(), false).unwrap();
             body.send_data(events(&[version]).into(), false).unwrap();
             assert!(connection.accept().now_or_never().is_none(), "this only flushes");
             frozen.push((connection, body));

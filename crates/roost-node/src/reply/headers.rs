@@ -55,6 +55,7 @@ names! {
     ContentType "content-type",
     Cookie "cookie",
     Date "date",
+    Echo "roost-echo",
     Expect "expect",
     Expires "expires",
     ExposeHeaders "access-control-expose-headers",

@@ -10,7 +10,9 @@ use roost_sdk::{App, Cell, Class, Effect, Outcome, Refusal, State, Turn, class, 
 pub fn app() -> App {
     crate::trusted_keys::add_to(crate::effect_backlogs::add_to(crate::edge_answers::add_to(
         crate::memory_shares::add_to(crate::slow_handlers::add_to(crate::dropped_headers::add_to(
-            crate::protocols::add_to(crate::priorities::add_to(App::new())),
+            crate::protocols::add_to(crate::priorities::add_to(crate::route_sessions::add_to(
+                crate::pages::add_to(App::new()),
+            ))),
         ))),
     )))
     .with_class::<Counter>()

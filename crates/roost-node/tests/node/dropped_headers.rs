@@ -26,6 +26,13 @@ pub fn add_to(app: App) -> App {
 /// The proxy passes no header either way, and sends each request twice, as a retry would. It tidies
 /// `ann/../` out of a path, as nginx does.
 async fn behind_a_proxy(node: Client) -> roost_client::Client {
+    behind_a_proxy_that_returns(&[], node).await.build().unwrap()
+}
+
+async fn behind_a_proxy_that_returns(
+    kept: &'static [&'static str],
+    node: Client,
+) -> roost_client::Builder {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let service = service_fn(move |request: Request<Incoming>| {
@@ -36,6 +43,8 @@ async fn behind_a_proxy(node: Client) -> roost_client::Client {
             node.send(head.method.as_str(), &target, body.clone()).await;
             let reply = node.send(head.method.as_str(), &target, body).await;
             let response = Response::builder().status(reply.status);
+            let response =
+                kept.iter().fold(response, |it, &name| it.header(name, reply.header(name)));
             hyper::Result::Ok(response.body(Full::<Bytes>::from(reply.text)).unwrap())
         }
     });
@@ -46,7 +55,7 @@ async fn behind_a_proxy(node: Client) -> roost_client::Client {
             );
         }
     });
-    roost_client::Client::builder([url]).protocol(Protocol::Http1).build().unwrap()
+    roost_client::Client::builder([url]).protocol(Protocol::Http1)
 }
 
 #[tokio::test]
@@ -61,6 +70,8 @@ async fn each_write_applies_once_though_no_header_reaches_the_node() {
     assert_eq!(counter.call_once::<u64>(key, "add", &one).await.unwrap().result, 3);
     assert_eq!(cluster.client(1).with("idempotency-key", key).add("c@a", 1).await, 3);
 
+    let client = behind_a_proxy_that_returns(&["content-type"], cluster.client(0)).await;
+    let client = client.build().unwrap();
     let seen: Value = client.request_once("k", Method::PUT, "/seen", &()).await.unwrap();
     assert_eq!(seen, json!([null, true, true]));
     let seen: Value = client.request_once("k", Method::PUT, "/seen?a=%20&b", &()).await.unwrap();
@@ -117,4 +128,25 @@ async fn so_is_a_read_whose_header_the_proxy_has_dropped_too() {
         client.object("counter", "a/b@a").read::<u64>("total", &()).await.unwrap().result,
         0
     );
+}
+
+#[tokio::test]
+async fn so_is_a_request_to_a_route() {
+    let cluster = Cluster::start().await;
+    let client = behind_a_proxy_that_returns(&["content-type"], cluster.client(0)).await;
+    let client = client.build().unwrap();
+    for (method, route) in [(Method::GET, "show"), (Method::POST, "add-and-show")] {
+        let path = format!("/{route}/ann%2F%2E%2E%2Fbob@a");
+        let error = client.request::<Value>(method, &path, &()).await.unwrap_err();
+        assert_eq!(error.problem().unwrap().code, "bad_path");
+    }
+    assert_eq!(client.request::<u64>(Method::GET, "/show/a%2Fb@a", &()).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn a_routes_answer_counts_for_nothing_once_every_header_is_dropped() {
+    let cluster = Cluster::start().await;
+    let client = behind_a_proxy_that_returns(&[], cluster.client(0)).await.without_retries();
+    let answer = client.build().unwrap().request::<u64>(Method::GET, "/show/c@a", &()).await;
+    assert!(matches!(answer, Err(roost_client::Error::Unreachable { .. })), "{answer:?}");
 }

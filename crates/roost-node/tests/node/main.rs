@@ -33,6 +33,7 @@ mod protocols;
 mod readiness;
 mod restarts;
 mod rollbacks;
+mod route_sessions;
 mod slow_clients;
 mod slow_handlers;
 mod stamps;

@@ -1,11 +1,32 @@
 //! Which pages may send a node requests, and what a cache may do with the answers.
 
 use roost_config::{ConfigChange, Mode, Setting};
+use roost_sdk::App;
+use roost_sdk::edge::{self, Route};
 
 use crate::cluster::{Cluster, eventually};
 use crate::tokens::{apply, bearing, production};
 
 const SHOP: &str = "https://shop.test";
+
+pub fn add_to(app: App) -> App {
+    app.with_route(Route::get("/exposing"), |_| async {
+        let mut response = edge::json(&());
+        response.headers_mut().insert("access-control-expose-headers", "x-bank".parse().unwrap());
+        response.headers_mut().insert("x-private", 7.into());
+        Ok(response)
+    })
+}
+
+#[tokio::test]
+async fn a_page_reads_the_nodes_own_headers_beside_those_that_a_route_has_chosen() {
+    let mut plan = Cluster::plan(Mode::Dev, 0.0);
+    plan.settings[0].cors_origins = vec![SHOP.into()];
+    let cluster = plan.launch().await;
+    let reply = cluster.client(0).with("origin", SHOP).get("/exposing").await;
+    let exposed = reply.headers.get_all("access-control-expose-headers");
+    assert_eq!(Vec::from_iter(exposed), ["x-bank", "roost-time"]);
+}
 
 #[tokio::test]
 async fn a_page_that_is_not_listed_gets_in_only_as_the_nodes_own_or_at_a_route_that_says_so() {
@@ -60,7 +81,9 @@ async fn a_node_that_has_missed_a_change_of_origins_refuses_no_page_for_good() {
     cluster.spawn(4);
     cluster.until_listening(4).await;
     let page = cluster.client(4).with("origin", SHOP);
-    assert_eq!(page.send("POST", "/hook", "").await.refusal(), (503, "unavailable"));
+    let refusal = page.send("POST", "/hook", "").await;
+    assert_eq!(refusal.refusal(), (503, "unavailable"));
+    assert_eq!(refusal.header("roost-timed"), "routes", "a client of 0.5.0 goes by it");
 
     (0..4).for_each(|node| cluster.spawn(node));
     eventually("the page is served", async || {

@@ -32,7 +32,7 @@ pub struct BarrierId(pub(super) u64);
 
 /// What could bring a shard news of another's state by way of the outside world.
 pub(crate) enum Barred {
-    Write(Delivery),
+    Write(Box<Delivery>),
     EffectResult(EffectTicket, Result<Bytes, Failure>),
 }
 
@@ -94,7 +94,7 @@ impl Barrier {
     /// A later leader runs the effects again.
     pub fn into_writes(self) -> impl Iterator<Item = Delivery> {
         self.waiting.into_iter().filter_map(|barred| match barred {
-            Barred::Write(delivery) => Some(delivery),
+            Barred::Write(delivery) => Some(*delivery),
             Barred::EffectResult(..) => None,
         })
     }

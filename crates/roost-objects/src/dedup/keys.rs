@@ -14,9 +14,9 @@ use roost_api::runtime::{Caller, Rows};
 use roost_storage::{Patch, SpaceView};
 use roost_types::codec;
 use roost_types::ids::{LogIndex, Version};
-use roost_types::request::{Answer, Operation, Problem, Request};
+use roost_types::request::{Answer, Operation, Problem, Request, RouteCall};
 use roost_types::time::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::log_ages::LogAges;
@@ -43,12 +43,44 @@ pub struct KeyRecord<Expiry = (), A = Answer> {
     fingerprint: u64,
     expires: Expiry,
     answer: A,
+    route: Trailing,
 }
 
 impl<Expiry> KeyRecord<Expiry> {
     fn expiring<E>(self, expires: E) -> KeyRecord<E> {
-        let Self { sequence, fingerprint, answer, .. } = self;
-        KeyRecord { sequence, fingerprint, expires, answer }
+        let Self { sequence, fingerprint, answer, route, .. } = self;
+        KeyRecord { sequence, fingerprint, expires, answer, route }
+    }
+}
+
+impl KeyRecord {
+    fn of(id: GenerationId, stored: &[u8]) -> Self {
+        match id {
+            GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
+            _ => decode(stored),
+        }
+    }
+
+    fn route_beside<'a>(&'a self, request: &'a Request) -> Option<(&'a RouteCall, &'a RouteCall)> {
+        self.route.0.as_deref().zip(request.route.as_deref())
+    }
+}
+
+/// It takes no bytes if there is none, so other records are as they are before wire version 9.
+struct Trailing(Option<Box<RouteCall>>);
+
+impl Serialize for Trailing {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Some(route) => route.serialize(serializer),
+            None => serializer.serialize_unit(),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Trailing {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(Box::deserialize(deserializer).ok()))
     }
 }
 
@@ -58,6 +90,8 @@ pub struct KeyRow {
     name: Vec<u8>,
     /// What a release before 0.2.0 named it, if it came in quotes or with padding.
     other_names: Vec<Vec<u8>>,
+    /// Its name if a route had made the call with other rights, as it may have in an earlier copy.
+    with_other_rights: Option<Box<[u8]>>,
     sequence: u64,
     /// Of the session's write before this one, once it has been looked for.
     earlier: Option<Replaced>,
@@ -82,11 +116,15 @@ impl Replaced {
 impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
     pub fn of(request: &Request) -> Option<Self> {
-        Self::of_caller(request, &request.caller)
+        let (mut row, key) = (Self::of_caller(request, &request.caller)?, request.key.as_ref()?);
+        let other = request.caller_with_other_rights();
+        row.with_other_rights = other.map(|it| name_of(&it, &key.trimmed_name()).into());
+        Some(row)
     }
 
     pub fn names(&self) -> impl Iterator<Item = &[u8]> {
-        std::iter::once(&self.name).chain(&self.other_names).map(Vec::as_slice)
+        let own = std::iter::once(&self.name).chain(&self.other_names).map(Vec::as_slice);
+        own.chain(self.with_other_rights.as_deref())
     }
 
     pub fn promise(&self, txn: &Txn<'_>, object: &Object, request: &Request) -> AnswerPromise {
@@ -99,7 +137,11 @@ impl KeyRow {
         let padded = Some(key.text.as_str()).filter(|text| *text != trimmed);
         let other_names = padded.into_iter().map(|text| name_of(caller, text)).collect();
         let name = name_of(caller, &trimmed);
-        Some(Self { name, other_names, sequence: key.sequence, earlier: None })
+        Some(Self { other_names, ..Self::named(name, key.sequence, None) })
+    }
+
+    fn named(name: Vec<u8>, sequence: u64, earlier: Option<Replaced>) -> Self {
+        Self { name, other_names: Vec::new(), with_other_rights: None, sequence, earlier }
     }
 }
 
@@ -127,15 +169,14 @@ fn recall(
         Ordering::Less => Ok(None),
         Ordering::Greater => Err(Problem::KeySuperseded),
         Ordering::Equal => {
-            let KeyRecord { fingerprint, answer, .. } = match id {
-                GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
-                _ => decode(stored),
+            let record = KeyRecord::of(id, stored);
+            let is_same_call = match request.operation.named_call() {
+                Some(call) => is_fingerprint_of(record.fingerprint, call),
+                None => record.fingerprint == fingerprint_of(request),
             };
-            let is_repeat = match request.operation.named_call() {
-                Some(call) => is_fingerprint_of(fingerprint, call),
-                None => fingerprint == fingerprint_of(request),
-            };
-            is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
+            let is_repeat = is_same_call
+                || record.route_beside(request).is_some_and(|(first, this)| this.repeats(first));
+            is_repeat.then_some(Some(record.answer)).ok_or(Problem::KeyReused)
         }
     }
 }
@@ -164,13 +205,37 @@ pub fn recall_key(
         // Every gateway gives such a key a scope. Without one, its first answer could not be found.
         return Err(Problem::Unavailable);
     }
-    if let Some(answer) = recall_row(rows, object, request, key)? {
+    let own = recall_row(rows, object, request, key)?;
+    if own.as_ref().is_some_and(|it| !it.is_unfinished()) {
+        return Ok(own);
+    }
+    if let Some(answer) = recall_with_other_rights(rows, object, request, key)?.or(own) {
         return Ok(Some(answer));
     }
     // A record in the shared scope may be of this write, or hold another user's answer.
     let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
     let Some(mut shared) = shared else { return Ok(None) };
     recall_row(rows, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
+}
+
+/// A record of another call is passed over, or a user could use up the keys of a route's trusted calls.
+fn recall_with_other_rights(
+    rows: &SpaceView,
+    object: &Object,
+    request: &Request,
+    key: &KeyRow,
+) -> Result<Option<Answer>, Problem> {
+    let found = key.with_other_rights.as_ref().and_then(|name| find_key(rows, object, name));
+    let Some((id, stored)) = found else { return Ok(None) };
+    recall(id, &stored, request, key.sequence).or_else(|problem| {
+        let record = KeyRecord::of(id, &stored);
+        let routes = record.route_beside(request);
+        match routes.is_some_and(|(first, this)| this.is_of_same_request_and_other_code(first)) {
+            // The deploy may have changed the call along with its rights.
+            true => Err(problem),
+            false => Ok(None),
+        }
+    })
 }
 
 /// So that the waits for memory of several keys' searches overlap.
@@ -206,16 +271,17 @@ pub struct FiledKey<'a> {
     key: &'a KeyRow,
     id: GenerationId,
     fingerprint: u64,
+    route: Trailing,
 }
 
 impl FiledKey<'_> {
     #[inline]
     pub fn write(self, rows: &mut RowWriter<'_, '_>, answer: &Answer) {
-        let Self { key, id, fingerprint } = self;
+        let Self { key, id, fingerprint, route } = self;
         if let Some(earlier) = key.earlier.filter(|earlier| earlier.id != id) {
             earlier.id.with_row(&key.name, |row| rows.set(row, None));
         }
-        let record = KeyRecord { sequence: key.sequence, fingerprint, expires: (), answer };
+        let record = KeyRecord { sequence: key.sequence, fingerprint, expires: (), answer, route };
         id.with_row(&key.name, |row| rows.put(row, &record));
     }
 }
@@ -231,7 +297,7 @@ pub fn file_key<'a>(
     let call = request.operation.call();
     let fingerprint =
         call.map_or_else(|| fingerprint_of(request), fingerprint_with_repeats_in_order);
-    FiledKey { key, id, fingerprint }
+    FiledKey { key, id, fingerprint, route: Trailing(request.route.clone()) }
 }
 
 #[inline]
@@ -254,14 +320,14 @@ pub fn answer_key(
 ) {
     let found = find_key(&txn.space(&object.space), object, name);
     let Some((earlier, stored)) = found.filter(|it| it.0 != GenerationId::LEGACY) else { return };
-    let KeyRecord::<()> { sequence, fingerprint, answer: first, .. } = decode(&stored);
+    let KeyRecord::<()> { sequence, fingerprint, answer: first, route, .. } = decode(&stored);
     if PromiseId::of_placeholder(&first.result) == Some(promise) {
         let earlier = Some(Replaced::of(earlier, &stored));
-        let key = KeyRow { name: name.to_vec(), other_names: Vec::new(), sequence, earlier };
+        let key = KeyRow::named(name.to_vec(), sequence, earlier);
         // A file can be edited to hold any lifetime.
         let lifetime = lifetime.min(KEY_LIFETIME + MARGIN);
         let id = file(txn, object, object.header.time, lifetime, earlier);
-        let filed = FiledKey { key: &key, id, fingerprint };
+        let filed = FiledKey { key: &key, id, fingerprint, route };
         txn.write_with(&object.space, |rows| filed.write(rows, answer));
     }
 }

@@ -90,6 +90,9 @@ pub fn fetch(js: &mut Js, [head, body, ..]: Arguments) -> Result<Value> {
         let host = request.uri().host().unwrap_or_default();
         let is_listed = hosts.iter().any(|it| it.eq_ignore_ascii_case(host));
         ensure!(is_listed, "the app's `hosts` do not list `{host}`");
+        if let Some(edge) = scope.edge.as_ref().filter(|_| !request.method().is_safe()) {
+            edge.note_outside_write();
+        }
         Ok(scope.fetch.fetch(request))
     })();
     let exchange = async move {

@@ -24,7 +24,8 @@ use crate::vm::{Arguments, Js, Tag, Value};
 pub fn add_routes(mut app: App, runner: &Runner) -> Result<App> {
     for (place, described) in runner.program.description.routes.iter().enumerate() {
         let route = Route::new(described.method.parse()?, &described.path).doc(&described.doc);
-        let route = route.priority(described.priority);
+        // Its only way out is `fetch`, which notes each write.
+        let route = route.priority(described.priority).self_contained();
         let body = described.body.as_ref().map(|it| it.read_schema());
         let route =
             route.with_declared(body, described.returns.as_ref().map(|it| it.written_schema()));

@@ -21,6 +21,7 @@ mod repeats;
 mod requests;
 mod restores;
 mod resume;
+mod route_repeats;
 mod route_terms;
 mod rust_seats;
 mod schedules;

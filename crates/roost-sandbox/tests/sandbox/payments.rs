@@ -36,7 +36,9 @@ const SHOP: &str = r#"
       fetch(await request.json());
       return Response.json("sent");
     });
-    export default app({ classes: { till: Till }, effects: [pay], routes: [ask, tell], hosts: ["localhost"] });
+    const look = route({ method: "POST", path: "/look" }, async (request) =>
+      Response.json(await fetch(await request.json()).then((it) => it.text(), String)));
+    export default app({ classes: { till: Till }, effects: [pay], routes: [ask, tell, look], hosts: ["localhost"] });
 "#;
 
 #[derive(Default)]
@@ -85,6 +87,21 @@ async fn shop() -> (Cluster, Client) {
     cluster.deploy(SHOP, &[]).await.unwrap();
     let client = cluster.client_of(&["server", "shop"], Protocol::Auto).await;
     (cluster, client)
+}
+
+#[tokio::test]
+async fn a_read_that_crosses_the_closing_of_a_kept_connection_is_sent_once_more() {
+    let ((url, seen), (cluster, client)) = (bank().await, shop().await);
+    until("two requests share a connection", async || {
+        post(&client, "/look", format!("{url}/first")).await;
+        assert!(post(&client, "/look", format!("{url}/drop")).await.contains("fetch failed"));
+        let paths = std::mem::take(&mut seen.lock().unwrap().paths);
+        let is_kept = paths[0].1 == paths[1].1;
+        assert!(!is_kept || paths.len() == 3 && paths[2].1 > paths[1].1, "{paths:?}");
+        is_kept
+    })
+    .await;
+    cluster.stop().await;
 }
 
 #[tokio::test]

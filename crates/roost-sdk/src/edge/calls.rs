@@ -1,5 +1,5 @@
 //! Holds a handler's calls to what its request asked for, and keeps count of its writes, so that its
-//! failure never hides one that took effect.
+//! failure never hides one that took effect, in an object or at an outside service.
 //!
 //! A request with an `Idempotency-Key` asked to apply once. Only the handler knows which of its writes
 //! are the same in each copy, so it must say. A write of which it has said nothing fails the whole
@@ -24,7 +24,7 @@ pub(super) struct RequestCalls {
     objects: Arc<dyn Objects>,
     has_key: bool,
     takes_copies: bool,
-    /// Writes that were sent, less those known to have changed nothing.
+    /// Writes that may have been sent, less those known to have changed nothing.
     unrefuted: Arc<AtomicUsize>,
     earlier_sends: EarlierSends,
     unkeyed_write: OnceLock<Problem>,
@@ -98,6 +98,10 @@ impl Objects for RequestCalls {
         self.objects.writes(call)
     }
 
+    fn on_outside_write(&self) {
+        self.unrefuted.fetch_add(1, Relaxed);
+    }
+
     fn admits_anyone(&self, call: &ObjectCall) -> bool {
         self.objects.admits_anyone(call)
     }
@@ -108,6 +112,16 @@ impl Objects for RequestCalls {
 
     fn gaps(&self) -> Arc<Gaps> {
         self.objects.gaps()
+    }
+}
+
+/// Only the handler knows which of its keys stand for the request's, and so would need the number. Without
+/// it each later write would be confirmed as a repeat of the first.
+pub(super) fn require_no_sequence(request: &http::Request<Bytes>) -> Result<(), Problem> {
+    let detail = "a route takes no Idempotency-Sequence: give each request a key of its own";
+    match request.headers().contains_key("idempotency-sequence") {
+        true => Err(Problem::new(StatusCode::BAD_REQUEST, "bad_key", detail)),
+        false => Ok(()),
     }
 }
 

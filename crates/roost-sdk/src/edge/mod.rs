@@ -42,6 +42,9 @@ pub trait Objects: Send + Sync {
     /// Whether the call is of a method that can change its object.
     fn writes(&self, call: &ObjectCall) -> bool;
 
+    /// Told that the handler may change something outside Roost.
+    fn on_outside_write(&self) {}
+
     /// Whether the call is of a method that needs no token.
     fn admits_anyone(&self, _call: &ObjectCall) -> bool {
         false
@@ -195,6 +198,12 @@ impl Edge {
 
     pub fn mint_id(&self) -> String {
         self.objects.mint_id()
+    }
+
+    /// For a [self-contained](Route::self_contained) route or a `GET`, before a step that changes something
+    /// outside Roost, such as a charge. No later error then says `not_applied`.
+    pub fn note_outside_write(&self) {
+        self.objects.on_outside_write();
     }
 
     /// Calls an object with the rights of the request's caller. Await it to send it.

@@ -14,7 +14,7 @@ use percent_encoding::percent_decode_str;
 use schemars::JsonSchema;
 use serde_json::Value;
 
-use super::calls::RequestCalls;
+use super::calls::{RequestCalls, require_no_sequence};
 use super::guard::WriteGuard;
 use super::{Edge, Objects, Problem, Response};
 use crate::class::{RequiredClaims, SchemaFn, schema_of};
@@ -29,6 +29,7 @@ pub struct Route {
     pub(crate) audience: Audience,
     claims: RequiredClaims,
     takes_any_origin: bool,
+    is_self_contained: bool,
     priority: Priority,
     pub(crate) doc: &'static str,
     pub(crate) body: Option<SchemaFn>,
@@ -45,8 +46,19 @@ pub(crate) enum Audience {
 impl Route {
     pub fn new(method: Method, path: &'static str) -> Self {
         let (audience, priority) = (Audience::Servers, Priority::Normal);
-        let (claims, takes_any_origin, body, result) = Default::default();
-        Self { method, path, audience, claims, takes_any_origin, priority, doc: "", body, result }
+        let (claims, takes_any_origin, is_self_contained, body, result) = Default::default();
+        Self {
+            method,
+            path,
+            audience,
+            claims,
+            takes_any_origin,
+            is_self_contained,
+            priority,
+            doc: "",
+            body,
+            result,
+        }
     }
 
     pub fn get(path: &'static str) -> Self {
@@ -79,6 +91,13 @@ impl Route {
     /// handler must not go by cookies. Only the pages in `cors_origins` can read its answers.
     pub fn any_origin(self) -> Self {
         Self { takes_any_origin: true, ..self }
+    }
+
+    /// Promises that the handler changes only objects, or calls [`Edge::note_outside_write`] first. So its
+    /// errors can say `not_applied`, and a client may send a `POST` with no key again. Roost cannot see
+    /// what else Rust code does.
+    pub fn self_contained(self) -> Self {
+        Self { is_self_contained: true, ..self }
     }
 
     /// Says how soon its requests are refused when a node has too many. Its calls of objects inherit it.
@@ -242,11 +261,16 @@ impl Router {
         let matched = self.route(edge.request.method(), edge.request.uri().path());
         let matched = matched.expect("a request with no route has been refused");
         let Entry { place, handler, .. } = matched.value;
-        self.routes[*place].admit(edge.caller(), edge.claims())?;
+        let route = &self.routes[*place];
+        route.admit(edge.caller(), edge.claims())?;
+        require_no_sequence(&edge.request)?;
         for (name, encoded) in matched.params.iter() {
             let value = percent_decode_str(encoded).decode_utf8();
             let value = value.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, "bad_path", why));
             edge.path_parameters.push((name.into(), value?.into()));
+        }
+        if !route.is_self_contained && !route.method.is_safe() {
+            edge.note_outside_write();
         }
         Ok((Arc::clone(handler), edge))
     }

@@ -73,6 +73,34 @@ fn any_other_write_applies() {
     }
 }
 
+#[test]
+fn a_sequence_is_refused_since_later_writes_would_pass_for_repeats_of_the_first() {
+    let world = World::new(app());
+    let response = world.request(post("request-key", &[KEYED[0], ("idempotency-sequence", "1")]));
+    let problem: Value = serde_json::from_slice(response.body()).unwrap();
+    assert_eq!((response.status().as_u16(), &problem["code"]), (400, &"bad_key".into()));
+    assert_eq!(world.request(post("nothing", &[])).body(), "0");
+}
+
+fn outcome_of_passing_error(route: Route, before: fn(&Edge)) -> Value {
+    let app = App::new().with_route(route, move |edge| async move {
+        before(&edge);
+        let busy = Problem::new(429.try_into().unwrap(), "overloaded", "the hall is busy");
+        Err(Problem { retryable: true, ..busy })
+    });
+    let response = World::new(app).request(post("any", &[]));
+    serde_json::from_slice::<Value>(response.body()).unwrap()["outcome"].take()
+}
+
+#[test]
+fn a_handler_that_may_have_charged_a_card_does_not_say_that_nothing_was_applied() {
+    let route = || Route::post("/take/{how}");
+    assert_eq!(outcome_of_passing_error(route(), |_| {}), "unknown");
+    assert_eq!(outcome_of_passing_error(route().self_contained(), |_| {}), "not_applied");
+    let noted = outcome_of_passing_error(route().self_contained(), Edge::note_outside_write);
+    assert_eq!(noted, "unknown");
+}
+
 #[derive(Default)]
 struct SentCalls(Mutex<Vec<ObjectCall>>);
 

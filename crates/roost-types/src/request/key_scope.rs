@@ -20,8 +20,19 @@ impl Request {
     /// Gives a shared key to whoever asked for the call. All who have no token are `None`.
     pub fn scope_key_to(&mut self, asker: Option<&Caller>) {
         if self.has_shared_key() {
-            let asker = serde_json::to_string(&asker).expect("a caller is plain data");
-            self.caller = Caller::Server(format!("{TRUSTED_CALLER}{SEPARATOR}{asker}"));
+            self.caller = scoped_to(asker);
+        }
+    }
+
+    /// Whose its key would be if a route's handler had chosen otherwise whether to trust the call.
+    pub fn caller_with_other_rights(&self) -> Option<Caller> {
+        match &self.caller {
+            Caller::Server(name) if without_scope(name).len() < name.len() => {
+                let asker = &name[TRUSTED_CALLER.len() + SEPARATOR.len_utf8()..];
+                let asker = serde_json::from_str(asker).ok();
+                asker.filter(|it| !matches!(it, Caller::Server(name) if name == TRUSTED_CALLER))
+            }
+            asker => self.route.is_some().then(|| scoped_to(Some(asker))),
         }
     }
 
@@ -31,6 +42,11 @@ impl Request {
         let unscoped = without_scope(name);
         (unscoped.len() < name.len()).then(|| Caller::Server(unscoped.into()))
     }
+}
+
+fn scoped_to(asker: Option<&Caller>) -> Caller {
+    let asker = serde_json::to_string(&asker).expect("a caller is plain data");
+    Caller::Server(format!("{TRUSTED_CALLER}{SEPARATOR}{asker}"))
 }
 
 pub(super) fn without_scope(server: &str) -> &str {

@@ -5,6 +5,7 @@ mod age;
 mod encoding;
 mod key_scope;
 mod postponed;
+mod route_call;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -18,6 +19,7 @@ pub use self::admin::{
     FailedOrder, FileId, ObjectPage, PageNumber, ReplacementStep, ReplacementTerms, TimerChoice,
 };
 pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, TIME_TOLERANCE, is_fresh, is_long_pause};
+pub use self::route_call::RouteCall;
 use crate::ids::{
     ChannelSeq, Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version,
 };
@@ -35,6 +37,8 @@ pub struct Request {
     /// Only a user's write has them, from wire version 8 on. No other request's answer depends on them.
     pub claims: Option<Claims>,
     pub key: Option<IdempotencyKey>,
+    /// Only a keyed call by a route's handler has it, from wire version 9 on.
+    pub route: Option<Box<RouteCall>>,
     /// Where to put the object if this request creates it. The default is the caller's site.
     pub birth_site: Option<SiteId>,
     /// Boxed, since most requests have none.
@@ -85,6 +89,7 @@ impl Request {
             caller,
             claims: None,
             key: None,
+            route: None,
             birth_site: None,
             trace: None,
             sent: None,

@@ -1,17 +1,18 @@
 //! A sale with a queue, as its signed-in buyers see it.
 
-use roost_client::{Client, Method};
+use roost_client::Client;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, call, read, until};
 
 const SALE: &str = "queued";
 
+/// As the shop's route does, which this release's client cannot ask of the last one's nodes.
 pub async fn open(cluster: &Cluster) {
     cluster.roost(&["tenant", "set", "default", "--compiled-in", "yes"]).await.ok();
-    let opening = json!({"seats": 10, "admitted_per_second": 1});
-    let (client, path) = (cluster.roaming_client("nyc1-0"), format!("/shop/sales/{SALE}"));
-    client.request_bytes(Method::POST, &path, &opening).await.unwrap();
+    let client = cluster.roaming_client("nyc1-0");
+    call(&client, "seatmap", SALE, "create_guarded", json!({"seats": 10})).await;
+    call(&client, "queue", SALE, "pace", json!({"per_second": 1})).await;
 }
 
 async fn signed_in(cluster: &Cluster, buyer: &str) -> Client {

@@ -85,7 +85,7 @@ pub fn preflight(request: &Head) -> Option<Response> {
     Some(answer)
 }
 
-/// Lets the page read the response with all its headers, unless an edge handler has chosen which.
+/// Lets the page read the response with all its headers, unless an edge handler has chosen which of its own.
 /// One that a cache keeps must not be given to another origin, even if this request had none.
 pub fn mark(response: &mut Response, page: Option<Page>, may_be_cached: bool, is_api: bool) {
     let headers = &mut response.headers;
@@ -95,16 +95,20 @@ pub fn mark(response: &mut Response, page: Option<Page>, may_be_cached: bool, is
         }
         return;
     };
-    if !headers.has(Name::ExposeHeaders) {
-        let mut names = SmallVec::<[_; 8]>::from_iter(headers.iter().map(|it| it.name));
-        names.dedup();
-        let list = names.join(&b", "[..]);
-        drop(names);
-        headers.add(Name::ExposeHeaders, list);
-    }
+    let has_chosen = headers.has(Name::ExposeHeaders);
+    let exposed = headers.iter().filter(|it| !has_chosen || it.known.is_some_and(is_for_clients));
+    let mut names = SmallVec::<[_; 8]>::from_iter(exposed.map(|it| it.name));
+    names.dedup();
+    let list = names.join(&b", "[..]);
+    drop(names);
+    headers.add(Name::ExposeHeaders, list);
     if is_named && !is_api && !headers.has(Name::AllowCredentials) {
         headers.add(Name::AllowCredentials, "true");
     }
     headers.set(Name::AllowOrigin, origin);
     headers.add(Name::Vary, "origin");
+}
+
+fn is_for_clients(name: Name) -> bool {
+    matches!(name, Name::Time | Name::Timed | Name::Echo | Name::Elsewhere | Name::RetryAfter)
 }

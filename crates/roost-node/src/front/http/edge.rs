@@ -5,13 +5,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use http::header::{CONTENT_LENGTH, HOST};
 use http::{Method, StatusCode};
 use parking_lot::Mutex;
 use roost_config::DEFAULT_TENANT;
-use roost_core::ids::{ObjectKey, Version};
+use roost_core::ids::ObjectKey;
 use roost_core::request::{self, Outcome, Rank, Request, SendTime};
 use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
@@ -21,7 +20,9 @@ use roost_sdk::{Caller, Claims, Priority, Secrets};
 use tracing::{Instrument, Span};
 
 use super::on_behalf::OnBehalf;
+use super::route_calls::RouteCalls;
 use super::route_run::RouteRun;
+use super::route_versions::RouteVersions;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
@@ -109,7 +110,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
-    note_arrival(&node, &exchange.place, claims, &mut request);
+    note_arrival(&node, &exchange.place, claims.clone(), &mut request);
     let digest_of_asker = match &asker {
         Some(caller) => digest_of_caller(caller),
         None => Some(digest_of_visitor(exchange.visitor().origin.address)),
@@ -123,6 +124,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         false => Secrets::default(),
     };
     let has_written = Arc::new(AtomicBool::new(false));
+    let seen = Arc::<Mutex<RouteVersions>>::default();
+    let name_of_code = app.release().map_or(&node.exec.build.name, |it| &it.id);
     let objects = TenantObjects {
         node: node.clone(),
         release: app.release().cloned(),
@@ -134,7 +137,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         trace,
         stamp,
         rank,
-        seen: Arc::default(),
+        calls: RouteCalls::new(name_of_code, &request),
+        seen: Arc::clone(&seen),
         account: exchange.account(),
         has_written: Arc::clone(&has_written),
     };
@@ -155,6 +159,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
             return Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown));
         }
     };
+    if exchange.echo.is_some() {
+        exchange.seen = seen.lock().told_to(&node, asker.as_ref().map(|it| (it, &claims)));
+    }
     exchange.may_overdraw |= has_written.load(Relaxed);
     if has_written.load(Relaxed) && response.status().is_success() {
         node.clients.admission.on_written(clock::instant(), who);
@@ -210,8 +217,9 @@ struct TenantObjects {
     stamp: Option<Timestamp>,
     /// What the door gave the request.
     rank: Rank,
-    /// The latest version that the handler has had of each object, behind which no snapshot may be.
-    seen: Arc<Mutex<HashMap<ObjectKey, Version>>>,
+    calls: RouteCalls,
+    /// No snapshot may be behind these.
+    seen: Arc<Mutex<RouteVersions>>,
     account: Account,
     /// Even the handler of a `GET` may.
     has_written: Arc<AtomicBool>,
@@ -232,7 +240,9 @@ impl TenantObjects {
             self.account.admit_write()?;
             self.has_written.store(true, Relaxed);
         }
-        let least = || self.seen.lock().get(&object).copied().unwrap_or_default();
+        let is_marked = idempotency_key.is_some() && config.map.wire_9_in_force();
+        let route = is_marked.then(|| Box::new(self.calls.mark(&call)));
+        let least = || self.seen.lock().highest(&object);
         let operation = call::operation(call, read_only, snapshot.then(least));
         let key = call::idempotency_key(idempotency_key, None)?;
         let trace = self.trace.map(Box::new);
@@ -240,6 +250,7 @@ impl TenantObjects {
         let mut request = Request {
             claims,
             key,
+            route,
             trace,
             sent,
             client_stamp: self.stamp,
@@ -286,9 +297,9 @@ impl Objects for TenantObjects {
                 on_behalf.into_iter().for_each(OnBehalf::answered);
             }
             let version = result.as_ref().map_or_else(|problem| problem.version, |it| Some(it.1));
-            let mut seen = seen.lock();
-            let latest = seen.entry(object).or_default();
-            *latest = version.unwrap_or_default().max(*latest);
+            if let Some(version) = version {
+                seen.lock().add(object, version);
+            }
             Ok(result?.0)
         })
     }

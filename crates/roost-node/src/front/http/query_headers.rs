@@ -1,8 +1,9 @@
-//! Lets a write's query stand in for the headers that make it apply once.
+//! Lets a query stand in for the headers that make a write apply once, and that guard a route's request.
 //!
-//! A proxy may drop headers that it does not know, and a write without them would still run. So both
-//! clients repeat them in the query.
+//! A proxy may drop headers that it does not know, and a request without them would still run. So both
+//! clients put them in the query.
 
+use http::Method;
 use http::uri::PathAndQuery;
 use percent_encoding::percent_decode_str;
 
@@ -11,13 +12,15 @@ use super::objects;
 use crate::reply::headers::is_valid_value;
 use crate::reply::{Name, Problem};
 
-fn header_for(parameter: &str) -> Option<Name> {
+fn header_for(parameter: &str, method: &Method) -> Option<Name> {
     match parameter {
+        "roost-echo" => Some(Name::Echo),
+        "roost-path" => Some(Name::SentPath),
+        _ if method.is_safe() => None,
         "roost-key" => Some(Name::Key),
         "roost-sequence" => Some(Name::Sequence),
         "roost-stamp" => Some(Name::Stamp),
         "roost-birth-site" => Some(Name::BirthSite),
-        "roost-path" => Some(Name::SentPath),
         _ => None,
     }
 }
@@ -26,11 +29,13 @@ fn header_for(parameter: &str) -> Option<Name> {
 /// sees the request that its client's user made.
 pub fn restore(head: &mut Head) -> Result<(), Problem> {
     let query = head.target.as_ref().and_then(PathAndQuery::query);
-    let query = query.filter(|it| !head.method.is_safe() && it.contains("roost-"));
+    let is_roosts_read = head.method.is_safe() && head.path().starts_with("/v1/");
+    let query = query.filter(|it| !is_roosts_read && it.contains("roost-"));
     let Some(query) = query else { return Ok(()) };
     let mut others = Vec::new();
     for pair in query.split('&') {
-        match pair.split_once('=').and_then(|(name, value)| Some((header_for(name)?, value))) {
+        let split = pair.split_once('=');
+        match split.and_then(|(name, value)| Some((header_for(name, &head.method)?, value))) {
             Some((name, _)) if head.headers.has(name) => {}
             Some((name, value)) => {
                 let value = Vec::from_iter(percent_decode_str(&value.replace('+', " ")));

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::{Method, Request, StatusCode, Version};
+use http::{Method, Request, Version};
 use http_body_util::Either;
 use hyper::body::Body;
+use roost_config::DEFAULT_TENANT;
 use roost_sdk::Caller;
 use roost_sdk::edge::EarlierSends;
 use serde_json::json as object;
 
-use super::echo::Echo;
+use super::echo::{self, Echo};
 use super::head::{self, Head};
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
@@ -45,6 +46,9 @@ pub struct Exchange {
     earlier_sends: EarlierSends,
     /// Once a handler has taken the head of a request with no token.
     visitor: Option<Box<Visitor>>,
+    pub echo: Option<Echo>,
+    /// The versions that a route's handler has seen, as the echo tells them.
+    pub seen: Option<Box<str>>,
 }
 
 impl Exchange {
@@ -175,7 +179,10 @@ pub fn respond(
         true => EarlierSends::of_call(&head.method, is_keyed),
         false => EarlierSends::of_route(&head.method, is_keyed),
     };
-    let echo = Echo::asked_by(&head.headers).filter(|_| is_api);
+    let echo = match is_api {
+        true => Echo::asked_by_call(&head.headers),
+        false => Echo::take_from_route(&mut head.headers),
+    };
     let mut exchange = Exchange {
         node,
         place,
@@ -186,6 +193,8 @@ pub fn respond(
         may_overdraw,
         earlier_sends,
         visitor: None,
+        echo,
+        seen: None,
     };
     async move {
         let mut obstacle = restored.err();
@@ -220,18 +229,16 @@ pub fn respond(
         stamps::tell_time(&exchange.node, &mut response);
         let name = |urls: &str| response.headers.set_changing(Name::Elsewhere, urls);
         exchange.node.clients.elsewhere.tell(name);
-        if let Some(echo) = echo {
-            echo.add_to(&mut response);
+        if let Some(echo) = &exchange.echo {
+            echo.add_to(&mut response, exchange.seen.as_deref(), is_head);
         }
         let may_be_cached = reply::forbid_caching_by_default(&mut response);
         cors::mark(&mut response, page, may_be_cached, is_api);
-        match response.status {
-            // These have no content, and an HTTP/2 client takes any for an error.
-            StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED => {
-                response.body = whole("");
-            }
-            _ if is_head => reply::drop_body(&mut response),
-            _ => {}
+        if echo::has_no_content(response.status) {
+            // An HTTP/2 client takes any for an error.
+            response.body = whole("");
+        } else if is_head {
+            reply::drop_body(&mut response);
         }
         response
     }
@@ -340,10 +347,12 @@ async fn keep_bookmark(exchange: &mut Exchange) -> Result<Response, Problem> {
 /// An app with a `/readyz` of its own is asked once the node itself is ready.
 async fn answer_balancer(exchange: &mut Exchange) -> Result<Response, Problem> {
     health::check_ready(&exchange.node)?;
-    match exchange.node.exec.app().route_name(&exchange.head.method, "/readyz") {
-        Some(name) if name.ends_with(" /readyz") => edge::serve(exchange).await,
-        _ => Ok(response("text/plain", "ok\n")),
-    }
+    let has_own = {
+        let method = &exchange.head.method;
+        let app = exchange.node.exec.app_of_route(DEFAULT_TENANT, method, "/readyz");
+        app.route_name(method, "/readyz").is_some_and(|name| name.ends_with(" /readyz"))
+    };
+    if has_own { edge::serve(exchange).await } else { Ok(response("text/plain", "ok\n")) }
 }
 
 /// A scrape has no token, so its room is its connection's. Otherwise anyone could blind the operator.

@@ -8,6 +8,7 @@
 
 use percent_encoding::percent_decode;
 
+use super::cors;
 use super::head::Head;
 use crate::reply::{Name, Problem};
 
@@ -19,6 +20,10 @@ pub fn check(head: &Head) -> Result<(), Problem> {
     let has_lost_slash = head.query().is_some_and(|it| it.starts_with(READ_WITH_SLASH))
         && !segments(arrived.as_bytes()).any(|it| it.contains(&b'/'));
     if head.headers.get(Name::SentPath).is_none_or(is_as_sent) && !has_lost_slash {
+        return Ok(());
+    }
+    // A page sees no refusal of its preflight, so the request itself must get it.
+    if cors::preflight(head).is_some() {
         return Ok(());
     }
     let detail = "a proxy has changed the path, which now names something else: have it pass paths on \

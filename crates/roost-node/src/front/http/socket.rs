@@ -386,6 +386,7 @@ impl Session {
             caller: self.grant.identity.caller.clone(),
             claims: self.grant.users_claims(),
             key: call::idempotency_key(command.key, command.sequence)?,
+            route: None,
             birth_site: None,
             trace: command.trace,
             sent,

@@ -19,13 +19,13 @@ pub fn stamp_in(head: &Head) -> Result<Option<Timestamp>, Problem> {
     Ok(head.number(Name::Stamp)?.map(Timestamp))
 }
 
-/// Even a node that has no time sends the header, by which clients know a node's answer.
+/// Even a node that has no time sends the header, by which clients know a node's answer where no
+/// echo passes.
 pub fn tell_time(node: &Front, response: &mut Response) {
     let time = node.clients.time.told().unwrap_or(UNKNOWN);
     response.headers.set_changing(Name::Time, itoa::Buffer::new().format(time.0));
-    // A client that gets a route's answer with no time asks for an error, to learn whether it may have
-    // been from a node of release 0.4.0.
-    if response.status.is_client_error() {
+    // A client of release 0.5.0 takes anything for a route's answer once an error has lacked this.
+    if response.status.as_u16() >= 400 {
         response.headers.set(Name::Timed, "routes");
     }
 }

@@ -32,6 +32,8 @@ struct Carrier(Option<BoxFuture<'static, ()>>);
 pub enum Unanswered {
     /// The connection had closed, and none of the request was written.
     Unsent(Box<Request<Full<Bytes>>>),
+    /// The connection ended before the head of an answer had come.
+    Closed(hyper::Error),
     Failed(anyhow::Error),
 }
 
@@ -55,7 +57,12 @@ impl Connection {
         let mut answer = pin!(async {
             let response = sending.await.map_err(|mut error| match error.take_message() {
                 Some(unsent) => Unanswered::Unsent(unsent.into()),
-                None => Unanswered::Failed(error.into_error().into()),
+                None => match error.into_error() {
+                    error if error.is_parse() || error.is_user() => {
+                        Unanswered::Failed(error.into())
+                    }
+                    error => Unanswered::Closed(error),
+                },
             });
             let (head, body) = response?.into_parts();
             let body = Limited::new(body, RESULT_BYTES).collect().await.map_err(|why| {
@@ -135,7 +142,7 @@ pub(super) mod tests {
 
     #[tokio::test]
     async fn a_request_is_given_back_only_if_none_of_it_was_written() {
-        assert!(matches!(second_answer("").await, Err(Unanswered::Failed(_))));
+        assert!(matches!(second_answer("").await, Err(Unanswered::Closed(_))));
 
         let (mut connection, theirs) = used_once(([127, 0, 0, 1], 1).into()).await;
         assert!(connection.is_idle());

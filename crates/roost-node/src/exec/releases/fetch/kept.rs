@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::HeaderMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -12,6 +13,15 @@ use super::connection::Connection;
 
 /// Many servers close after 5 s, and a request that crosses the closing is lost.
 const KEPT_FOR: Duration = Duration::from_secs(4);
+/// For the way of the last answer here, and of the next request there.
+const ROUND_TRIP: Duration = Duration::from_secs(1);
+
+/// How long a connection may be used again after an answer with these headers.
+pub fn lifetime(answer: &HeaderMap) -> Duration {
+    let terms = answer.get("keep-alive").and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let seconds = terms.split(',').find_map(|it| it.trim().strip_prefix("timeout=")?.parse().ok());
+    seconds.map_or(KEPT_FOR, |it| Duration::from_secs(it).saturating_sub(ROUND_TRIP).min(KEPT_FOR))
+}
 
 #[derive(Clone, PartialEq)]
 pub struct Origin {
@@ -36,7 +46,9 @@ struct State {
 
 struct Idle {
     origin: Origin,
+    /// It is closed then, so in the order in which they were kept.
     until: Instant,
+    usable_until: Instant,
     connection: Connection,
 }
 
@@ -49,22 +61,23 @@ impl Kept {
     pub fn take(&self, origin: &Origin, addresses: &[SocketAddr]) -> Option<Connection> {
         let fits = |it: &Idle| addresses.contains(&it.connection.address) && it.origin == *origin;
         loop {
-            let Idle { until, mut connection, .. } = {
+            let Idle { usable_until, mut connection, .. } = {
                 let idle = &mut self.state.lock().idle;
                 idle.remove(idle.iter().rposition(fits)?)?
             };
-            if Instant::now() < until && connection.is_idle() {
+            if Instant::now() < usable_until && connection.is_idle() {
                 return Some(connection);
             }
         }
     }
 
-    pub fn keep(self: &Arc<Self>, origin: Origin, mut connection: Connection) {
-        if !connection.is_idle() {
+    pub fn keep(self: &Arc<Self>, origin: Origin, mut connection: Connection, lifetime: Duration) {
+        if lifetime.is_zero() || !connection.is_idle() {
             return;
         }
         let mut state = self.state.lock();
-        state.idle.push_back(Idle { origin, until: Instant::now() + KEPT_FOR, connection });
+        let [until, usable_until] = [KEPT_FOR, lifetime].map(|it| Instant::now() + it);
+        state.idle.push_back(Idle { origin, until, usable_until, connection });
         let _closed = (state.idle.len() > self.most).then(|| state.idle.pop_front());
         let was_swept = std::mem::replace(&mut state.is_swept, true);
         drop(state);
@@ -109,7 +122,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_serves_only_its_own_origin_and_only_while_the_name_has_its_address() {
         let (kept, (connection, _server)) = (Kept::new(9), used_once(address(1)).await);
-        kept.keep(bank(), connection);
+        kept.keep(bank(), connection, KEPT_FOR);
         for other in [
             Origin { tenant: "bolt".into(), ..bank() },
             Origin { is_secure: false, ..bank() },
@@ -122,11 +135,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_connection_is_not_used_in_the_last_second_that_its_server_has_announced() {
+        let answer = HeaderMap::from_iter([(
+            "keep-alive".parse().unwrap(),
+            "timeout=2, max=9".parse().unwrap(),
+        )]);
+        for (idle_ms, is_used) in [(999, true), (1000, false)] {
+            let (kept, (connection, _server)) = (Kept::new(9), used_once(address(1)).await);
+            kept.keep(bank(), connection, lifetime(&answer));
+            tokio::time::advance(Duration::from_millis(idle_ms)).await;
+            assert_eq!(kept.take(&bank(), &[address(1)]).is_some(), is_used);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_oldest_is_closed_to_make_room_and_the_rest_once_they_are_old() {
         let (kept, began, mut servers) = (Kept::new(1), Instant::now(), Vec::new());
         for _ in 0..2 {
             let (connection, server) = used_once(address(1)).await;
-            kept.keep(bank(), connection);
+            kept.keep(bank(), connection, KEPT_FOR);
             servers.push(server);
         }
         for (mut server, closed_after) in servers.into_iter().zip([Duration::ZERO, KEPT_FOR]) {

@@ -3,7 +3,8 @@
 //!
 //! Each request looks its host up and is checked afresh. It then goes to one of the addresses that were
 //! checked, whether on a new connection or a kept one, so a name cannot change in between. A redirect is
-//! not followed, and nothing that may have been received is sent again.
+//! not followed, and no write that may have been received is sent again. A read is, on a new connection, if
+//! it has crossed the closing of a kept one.
 
 mod connection;
 mod kept;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::header::{ACCEPT, CONTENT_LENGTH, HOST, TRANSFER_ENCODING, USER_AGENT};
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode};
 use http_body_util::Full;
 use roost_config::{ClusterConfig, Mode, NodeFolder, Settings};
 use roost_process::descriptors::Descriptors;
@@ -108,18 +109,27 @@ impl GuardedFetch {
         let origin = Origin { tenant, is_secure, server: roost_dns::host_and_port(&url) };
         let addresses = roost_dns::SERVERS.resolve(&origin.server).await?;
         self.guard_of(&origin.tenant).check(authority.host(), &addresses)?;
+        let mut may_reuse = true;
         loop {
-            let (is_new, mut connection) = match self.kept.take(&origin, &addresses) {
+            let kept = may_reuse.then(|| self.kept.take(&origin, &addresses)).flatten();
+            let (is_new, mut connection) = match kept {
                 Some(kept) => (false, kept),
                 None => (true, self.connect(authority.host(), is_secure, &addresses).await?),
             };
-            match connection.exchange(request).await {
+            let repeat = (!is_new && request.method().is_safe()).then(|| request.clone());
+            let ended = connection.exchange(request).await;
+            if let Some(repeat) = repeat.filter(|_| may_have_crossed_closing(&ended)) {
+                (request, may_reuse) = (repeat, false);
+                continue;
+            }
+            match ended {
                 Ok(response) => {
-                    self.kept.keep(origin, connection);
+                    self.kept.keep(origin, connection, kept::lifetime(response.headers()));
                     return Ok(response);
                 }
                 Err(Unanswered::Unsent(unsent)) if !is_new => request = *unsent,
                 Err(Unanswered::Unsent(_)) => bail!("the server closed the connection at once"),
+                Err(Unanswered::Closed(why)) => return Err(why.into()),
                 Err(Unanswered::Failed(why)) => return Err(why),
             }
         }
@@ -132,6 +142,14 @@ impl GuardedFetch {
         }
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
         Connection::over(self.tls.connect(name, socket).await?, address).await
+    }
+}
+
+/// Some servers write a 408 as they close an idle connection.
+fn may_have_crossed_closing(ended: &Result<Response<Bytes>, Unanswered>) -> bool {
+    match ended {
+        Ok(response) => response.status() == StatusCode::REQUEST_TIMEOUT,
+        Err(unanswered) => matches!(unanswered, Unanswered::Closed(_)),
     }
 }
 
