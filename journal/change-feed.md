@@ -78,7 +78,6 @@ A model tester killed all five nodes under load, and got a gap of 4 s. No story 
 
 ## What is left
 
-- If an object is put back while its rows are being copied, and written in the entry that it arrives in, all its rows are given again under the new version. The state is right. A new cursor that falls within a large put-back also gets some rows twice.
 - A whole import gives an object's schema only with its last page, so the feed fails there instead of holding the pages.
 - A migration that rewrites no row gives no line, so `schema` is that of each row's last write.
 - Each poll lists a bucket's whole folder for the hour, twice for a shard that is due. Listing from the last name would be cheaper. No real S3 has been tried.

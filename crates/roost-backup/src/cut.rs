@@ -88,7 +88,7 @@ impl<'a> Cut<'a> {
         self.export.version_floor()
     }
 
-    /// Where a feed begins that goes on from this cut.
+    /// Names this cut for a feed. That goes on only from the cursor of [`Self::read_for_feed`].
     pub fn cursor(&self) -> Cursor {
         Cursor::new(
             self.reader.cluster(),
@@ -105,10 +105,29 @@ impl<'a> Cut<'a> {
     /// The pages of an object follow each other. Returns how many objects were left out as erased, and
     /// where missing shards leave the cut in doubt.
     pub async fn read(
-        self,
+        mut self,
+        take: impl AsyncFnMut(Exported) -> Result<()>,
+    ) -> Result<(u64, BTreeSet<Doubt>)> {
+        self.read_objects(take).await
+    }
+
+    /// As [`Self::read`], and returns where a feed goes on from those pages.
+    pub async fn read_for_feed(
+        mut self,
+        take: impl AsyncFnMut(Exported) -> Result<()>,
+    ) -> Result<Cursor> {
+        let mut cursor = self.cursor();
+        self.read_objects(take).await?;
+        cursor.unplaced = self.export.unplaced();
+        Ok(cursor)
+    }
+
+    async fn read_objects(
+        &mut self,
         mut take: impl AsyncFnMut(Exported) -> Result<()>,
     ) -> Result<(u64, BTreeSet<Doubt>)> {
-        let Self { reader, stamp, charter, shards, mut export, .. } = self;
+        let &mut Self { reader, stamp, ref charter, ref shards, ref mut export, .. } = self;
+        let shards = shards.iter().copied();
         let load = async |shard| match charter.shards.contains(&shard) {
             true => anyhow::Ok((shard, reader.load(shard, stamp, &Spaces::Objects).await?.0)),
             false => Ok((shard, empty(shard))),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, ShardId};
-use roost_core::owner::backup::{Filter, InTransit, ObjectChange};
+use roost_core::owner::backup::{Filter, InTransit, ObjectChange, Unplaced};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Charter;
@@ -37,11 +37,14 @@ pub struct Cursor {
     /// The stamps of shards' last entries, by which a store with another history shows.
     last_entries: BTreeMap<ShardId, u64>,
     in_transit: InTransit,
+    #[serde(default)]
+    pub(crate) unplaced: Unplaced,
 }
 
 impl Cursor {
     pub(crate) fn new(cluster: &str, at: Stamp, charter: u64, in_transit: InTransit) -> Self {
-        Self { cluster: cluster.into(), at, charter, last_entries: BTreeMap::new(), in_transit }
+        let (last_entries, unplaced) = Default::default();
+        Self { cluster: cluster.into(), at, charter, last_entries, in_transit, unplaced }
     }
 
     pub fn time(&self) -> Moment {
@@ -168,7 +171,8 @@ impl Feed {
         }
         let mut changes = Vec::new();
         for (micros, traces) in entries {
-            for trace in traces {
+            for mut trace in traces {
+                self.cursor.unplaced.leave_out(&mut trace);
                 match trace.is_being_replaced() {
                     true => self.being_replaced.insert(trace.object().clone()),
                     false => self.being_replaced.remove(trace.object()),

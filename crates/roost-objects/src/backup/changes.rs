@@ -80,11 +80,18 @@ struct Luggage {
     version: Version,
     /// The digest of each row.
     rows: BTreeSet<u64>,
+    /// That of each key, if these rows take the place of all that went ahead, as after a put-back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    all_keys: Option<BTreeSet<u64>>,
 }
 
 /// The objects that have left one shard and not reached the next, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InTransit(BTreeMap<String, Luggage>);
+
+/// The rows that a cut has given of objects whose owners had yet to put them into place, by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unplaced(BTreeMap<String, BTreeSet<u64>>);
 
 impl Trace {
     pub fn all_in(entry: &WriteSet, filter: &Filter) -> Result<Vec<Self>, Untraceable> {
@@ -194,7 +201,38 @@ impl Luggage {
             Some(digest(row.strip_prefix(DATA_PREFIX)?, value.as_deref()))
         };
         let rows = handoff.chunk.patch.rows.iter().filter_map(digest).collect();
-        Self { version: handoff.header.version, rows }
+        let patch = &handoff.chunk.patch;
+        let all_keys = patch.cleared.iter().any(|it| it == DATA_PREFIX).then(|| {
+            let kept = patch.rows.iter().filter(|it| it.1.is_some());
+            kept.filter_map(|(row, _)| row.strip_prefix(DATA_PREFIX)).map(xxh3_64).collect()
+        });
+        Self { version: handoff.header.version, rows, all_keys }
+    }
+
+    /// Whether the arrival's entry clears the object only since it came that way.
+    fn explains_clearing(&self, change: &ObjectChange) -> bool {
+        let names_all = |keys: &BTreeSet<u64>| {
+            keys.is_subset(&change.rows.iter().map(|(key, _)| xxh3_64(key)).collect())
+        };
+        change.version <= self.version
+            || change.schema.is_some() && self.all_keys.as_ref().is_some_and(names_all)
+    }
+}
+
+impl Unplaced {
+    pub(super) fn add(&mut self, object: &ObjectKey, row: &[u8], value: &[u8]) {
+        let digest = row.strip_prefix(DATA_PREFIX).map(|key| digest(key, Some(value)));
+        self.0.entry(name_of(object).into()).or_default().extend(digest);
+    }
+
+    /// Takes those rows out of the trace. The last of them may share an entry with later writes.
+    pub fn leave_out(&mut self, trace: &mut Trace) {
+        let name = name_of(&trace.change.object);
+        let Some(given) = self.0.remove(name).filter(|_| !trace.change.is_cleared) else { return };
+        trace.change.rows.retain(|(key, value)| !given.contains(&digest(key, value.as_deref())));
+        if trace.is_unfinished {
+            self.0.insert(name.into(), given);
+        }
     }
 }
 
@@ -211,7 +249,7 @@ impl InTransit {
         let name = name_of(&change.object);
         // An object has one holder, so its first trace after a departure is its arrival.
         if let Some(brought) = self.0.remove(name) {
-            change.is_cleared &= change.version > brought.version;
+            change.is_cleared = change.is_cleared && !brought.explains_clearing(&change);
             let is_old =
                 |key: &[u8], value: Option<&[u8]>| brought.rows.contains(&digest(key, value));
             change.rows.retain(|(key, value)| change.is_cleared || !is_old(key, value.as_deref()));

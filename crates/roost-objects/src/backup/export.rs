@@ -17,7 +17,7 @@ use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
 use super::partial::{Doubt, MissingShards};
 use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
-use super::{InTransit, PAGE_BYTES, WorkFilter, is_portable, with_short_errors};
+use super::{InTransit, PAGE_BYTES, Unplaced, WorkFilter, is_portable, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, REPLACEMENT, row};
@@ -52,6 +52,7 @@ pub struct Export {
     /// The batches in transit, by sender, each with its receiver. The outboxes bound them.
     batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<MailItem>)>>,
     version_floor: Version,
+    unplaced: Unplaced,
     missing: MissingShards,
 }
 
@@ -86,6 +87,7 @@ impl Export {
             received: BTreeMap::new(),
             batches: BTreeMap::new(),
             version_floor: Version::default(),
+            unplaced: Unplaced::default(),
             missing: MissingShards::default(),
         }
     }
@@ -113,6 +115,11 @@ impl Export {
     /// Between the second round and the last, the objects that were on their way to another shard.
     pub fn in_transit(&self) -> InTransit {
         self.shards.values().flat_map(|shard| &shard.arriving).collect()
+    }
+
+    /// Whole once the last round is over.
+    pub fn unplaced(&self) -> Unplaced {
+        self.unplaced.clone()
     }
 
     /// After the last round, the objects that were last seen on their way to a missing shard. Their
@@ -280,10 +287,13 @@ impl Export {
         }
         rows.extend(self.missing.on_found(object));
         // The staged rows of a replacement are the object's own from its commit on, and not before.
-        rows.retain_mut(|(row, _)| {
+        rows.retain_mut(|(row, value)| {
             let is_staged = row.starts_with(REPLACEMENT);
             if is_staged {
                 *row = row.slice(REPLACEMENT.len()..);
+            }
+            if is_staged && header.is_being_replaced() {
+                self.unplaced.add(object, row, value);
             }
             !is_staged || header.is_being_replaced()
         });

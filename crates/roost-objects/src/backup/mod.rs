@@ -33,7 +33,7 @@ use roost_types::ids::Version;
 pub use self::balance::{ChannelBalance, has_received_any};
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
-pub use self::changes::{InTransit, ObjectChange, Trace, Untraceable};
+pub use self::changes::{InTransit, ObjectChange, Trace, Unplaced, Untraceable};
 pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::errors::with_short_errors;

@@ -31,7 +31,8 @@ struct Follower {
 impl Follower {
     fn begin(backup: &ContinuousBackup, at: Moment) -> Self {
         let reader = backup.reader();
-        let cursor = at_once(Cut::at(&reader, at, Filter::default())).unwrap().cursor();
+        let cut = at_once(Cut::at(&reader, at, Filter::default())).unwrap();
+        let cursor = at_once(cut.read_for_feed(async |_| Ok(()))).unwrap();
         Self { feed: resume(backup, cursor), data: data_at(backup, at), changes: Vec::new() }
     }
 
@@ -269,6 +270,75 @@ fn it_gives_no_cursor_while_a_large_object_is_half_put_back() {
     }
     follower.check_against(&backup);
     assert!(steps_within > 0);
+}
+
+#[test]
+fn a_cursor_that_begins_within_a_large_put_back_gets_no_row_twice() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let (log, gateway) = (object_key("log", "l"), sim.any_gateway());
+    for number in 0..60 {
+        write(&mut sim, gateway, &log, "append", json!({"value": [number, "x".repeat(50_000)]}));
+    }
+    let mut pages = sim.export().replacement(&log, 1, None);
+    let commit = Operation::Replace(pages.pop().unwrap().into());
+    pages.iter().for_each(|page| sim.replacement_step(&log, page).unwrap());
+    let mut first = Follower::begin_now(&mut sim, &mut backup);
+    sim.begin_request(gateway, plain_request(&log, commit));
+    let give_up = sim.now() + secs(10);
+    while first.feed.cursor().is_some() {
+        assert!(sim.now() < give_up, "no step ends within the put-back");
+        sim.run_for(ms(1));
+        backup.step(&mut sim, 1.0);
+        first.catch_up().unwrap();
+    }
+    let mut late = Follower::begin(&backup, first.feed.time());
+    late.restart(&backup);
+    // It waits for the last rows, and so may share their entry.
+    write(&mut sim, gateway, &log, "append", json!({"value": "next"}));
+    backup.catch_up(&mut sim);
+    late.catch_up().unwrap();
+    late.check_against(&backup);
+    assert_eq!(late.changes.len(), 1);
+}
+
+#[test]
+fn an_object_that_is_put_back_while_it_moves_is_cleared_once() {
+    let mut sim = Sim::in_world(Seed(1), &metros(&[5, 5]), 1);
+    let (near, far) = (sim.nodes().next().unwrap(), sim.nodes().last().unwrap());
+    let carts = Vec::from_iter((0..12).map(|it| object_key("cart", &it.to_string())));
+    let add = |item: String| json!({"item": item, "qty": 1});
+    carts.iter().for_each(|cart| drop(write(&mut sim, near, cart, "add", add("old".into()))));
+    let (past, mut commits) = (sim.export(), Vec::new());
+    for cart in &carts {
+        // Its rows must go ahead of it.
+        for number in 0..20 {
+            write(&mut sim, near, cart, "add", add(format!("{number}{}", "x".repeat(900))));
+        }
+        let mut pages = past.replacement(cart, 1, None);
+        commits.push(plain_request(cart, Operation::Replace(pages.pop().unwrap().into())));
+        pages.iter().for_each(|page| sim.replacement_step(cart, page).unwrap());
+    }
+    let mut backup = ContinuousBackup::default();
+    let mut follower = Follower::begin_now(&mut sim, &mut backup);
+    for cart in &carts {
+        sim.begin_move(near, cart, sim.site_of(far));
+    }
+    // Each is put back at another stage of its move, and written as it arrives.
+    for step in 0..100 {
+        if let Some(commit) = commits.get(step / 4).filter(|_| step % 4 == 0) {
+            sim.begin_request(near, commit.clone());
+        }
+        for (cart, gateway) in carts.iter().flat_map(|cart| [(cart, near), (cart, far)]) {
+            let item = format!("<{step} {gateway}>");
+            sim.begin_request(gateway, write_request(cart, "add", add(item)));
+        }
+        sim.run_for(ms(4));
+    }
+    sim.run_for(secs(1));
+    backup.catch_up(&mut sim);
+    follower.catch_up().unwrap();
+    follower.check_against(&backup);
+    assert_eq!(follower.changes.iter().filter(|it| it.is_cleared).count(), carts.len());
 }
 
 #[test]

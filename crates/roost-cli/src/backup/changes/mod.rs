@@ -202,7 +202,7 @@ impl Job<'_> {
                 }
                 sink.spill().await
             };
-            cut.read(take).await?;
+            bookmark.cursor = cut.read_for_feed(take).await?;
             bookmark.owed = None;
             sink.commit(&bookmark).await.map(|()| bookmark)
         };

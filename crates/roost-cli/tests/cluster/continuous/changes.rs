@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::moment;
-use crate::harness::{Cluster, ROOST, Ran, Writers, call, put, until};
+use crate::harness::{Cluster, ROOST, Ran, Writers, call, put, shell, until};
 
 /// By tenant, class, id, field and key, as JSON.
 pub type Rows = BTreeMap<String, Value>;
@@ -176,4 +176,18 @@ async fn a_reader_that_is_killed_misses_nothing_through_moves_and_failovers() {
         rows.insert(name_of(&line), line["value"].take());
     }
     assert!(rows == rows_of(&cluster, &[]).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_lines_that_a_pipes_consumer_never_stored_are_given_again() {
+    let cluster = Cluster::test_bed().await;
+    put(&cluster.client("nyc1-0"), "r", 1).await;
+    let _store = backed_up(&cluster).await;
+    shell(cluster.dir(), "roost changes --dir . --cursor cursor | (cat >/dev/null; exit 1)").await;
+    let lines = changes(&cluster, "cursor", &[]).await.ok();
+    assert!(
+        !lines.is_empty(),
+        "KNOWN BUG: nothing tells the feed what a pipe's consumer has stored"
+    );
 }

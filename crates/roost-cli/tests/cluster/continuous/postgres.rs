@@ -267,3 +267,61 @@ async fn store_odd_texts(encoding: &str) {
     keys.sort_by_key(Value::to_string);
     assert_eq!(query("key", "cart", "order by key").await, keys);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: Debian's package, or `initdb` on the path"]
+async fn a_row_that_an_operators_index_refuses_holds_up_no_other() {
+    let mut cluster = Cluster::test_bed().await;
+    let (server, _store) =
+        (Postgres::create(&mut cluster, "UTF8").await, backed_up(&cluster).await);
+    let (client, url) = (cluster.client("nyc1-0"), server.url());
+    put(&client, "long", json!({"email": "short at first"})).await;
+    sync(&cluster, &url, &[]).await.ok();
+    let indexes = "create unique index on roost.register ((value->>'email')); \
+        create index on roost.register (((value->>'age')::int)); create index on roost.cart (key)";
+    server.admin().await.batch_execute(indexes).await.unwrap();
+    let long = String::from_iter((0..3000).map(|_| fastrand::alphanumeric()));
+    let values = [
+        ("long", json!({"email": long})),
+        ("odd", json!({"age": "old"})),
+        ("plain", json!({"email": "zoe@example.com"})),
+    ];
+    for (id, value) in &values {
+        put(&client, id, value).await;
+    }
+    call(&client, "cart", "c", "add", json!({"item": long, "qty": 1})).await;
+    let [long_value, odd, plain] = values.map(|it| it.1);
+    let registers = [(Value::Null, long_value), (Value::Null, odd), (plain, Value::Null)];
+    let registers = registers.map(|(value, exact)| json!({"value": value, "exact": exact}));
+    for options in [&[][..], &["--resync"]] {
+        assert!(sync(&cluster, &url, options).await.remarks().contains(r#""odd""#));
+        let query = "select value, exact::jsonb from roost.register order by id";
+        assert_eq!(server.query(query).await.unwrap(), registers);
+        let carts = server.query("select key, exact_key, exact from roost.cart").await.unwrap();
+        assert_eq!(carts, [json!({"key": null, "exact_key": long, "exact": "1"})]);
+    }
+    // A constraint is the operator's own order to refuse the row.
+    put(&client, "twin", json!({"email": "zoe@example.com"})).await;
+    assert!(sync(&cluster, &url, &[]).await.error().contains(r#""twin""#));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: Debian's package, or `initdb` on the path"]
+async fn it_writes_to_a_database_that_publishes_all_its_tables() {
+    let mut cluster = Cluster::test_bed().await;
+    let (server, _store) =
+        (Postgres::create(&mut cluster, "UTF8").await, backed_up(&cluster).await);
+    // The second is as an earlier release left its table.
+    for (value, order) in [
+        "create publication everything for all tables",
+        "alter table roost._feed replica identity default",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        server.admin().await.batch_execute(order).await.unwrap();
+        put(&cluster.client("nyc1-0"), "r", value).await;
+        sync(&cluster, &server.url(), &[]).await.ok();
+        assert_eq!(server.rows().await, rows_of(&cluster, &[]).await);
+    }
+}

@@ -9,13 +9,14 @@ use roost_backup::Moment;
 use tokio_postgres::Client;
 use tokio_postgres::types::ToSql;
 
+use super::insert::{Written, insert_all};
 use super::jsonb::{REPLACEMENT, fit};
 use crate::backup::changes::lines::{Kind, Line};
 
 /// `place` tells rows apart, since `key` may be null, inexact or too long for an index.
 pub const COLUMNS: &str = "tenant text not null, id text not null, field text not null, key text, \
     value jsonb, version bigint not null, schema bigint, time timestamptz not null, \
-    exact text, place bytea not null";
+    exact text, place bytea not null, exact_key text";
 
 /// A longer key keeps this much in its `place`, and a digest of it all.
 const PLACE_BYTES: usize = 512;
@@ -33,15 +34,16 @@ struct Object {
     rows: BTreeMap<Vec<u8>, Option<Row>>,
 }
 
-struct Row {
-    field: String,
-    key: Option<String>,
-    value: Option<String>,
+#[derive(Clone)]
+pub struct Row {
+    pub field: String,
+    pub key: Option<String>,
+    pub value: Option<String>,
     /// The JSON as it is stored, if `value` cannot be that.
-    exact: Option<String>,
-    version: i64,
-    schema: Option<i64>,
-    time: SystemTime,
+    pub exact: Option<String>,
+    pub version: i64,
+    pub schema: Option<i64>,
+    pub time: SystemTime,
 }
 
 impl Batch {
@@ -67,7 +69,7 @@ impl Batch {
             cleared.extend(object.is_cleared.then_some((id, tenant)));
             for (place, row) in &object.rows {
                 match row {
-                    Some(row) => written.push(((id, tenant, place), row)),
+                    Some(row) => written.push(Written { id, tenant, place, row }),
                     None => removed.push((id, tenant, place)),
                 }
             }
@@ -87,29 +89,7 @@ impl Batch {
             let [ids, tenants] = [column(&removed, |it| it.0), column(&removed, |it| it.1)];
             execute(client, &delete, &[ids, tenants, column(&removed, |it| it.2)]).await?;
         }
-        if !written.is_empty() {
-            let insert = format!(
-                "insert into {table} (id, tenant, place, field, key, value, exact, version, schema, time) \
-                 select * from unnest($1::text[], $2::text[], $3::bytea[], $4::text[], $5::text[], \
-                 $6::text[]::jsonb[], $7::text[], $8::bigint[], $9::bigint[], $10::timestamptz[]) \
-                 on conflict (id, tenant, place) do update set (value, exact, version, schema, time) = \
-                 (excluded.value, excluded.exact, excluded.version, excluded.schema, excluded.time)"
-            );
-            let columns = [
-                column(&written, |((id, ..), _)| id),
-                column(&written, |((_, tenant, _), _)| tenant),
-                column(&written, |((.., place), _)| place),
-                column(&written, |(_, row)| &row.field),
-                column(&written, |(_, row)| &row.key),
-                column(&written, |(_, row)| &row.value),
-                column(&written, |(_, row)| &row.exact),
-                column(&written, |(_, row)| row.version),
-                column(&written, |(_, row)| row.schema),
-                column(&written, |(_, row)| row.time),
-            ];
-            execute(client, &insert, &columns).await?;
-        }
-        Ok(())
+        insert_all(client, table, &written).await
     }
 }
 
@@ -129,13 +109,13 @@ impl Row {
     }
 }
 
-type Column<'a> = Box<dyn ToSql + Sync + 'a>;
+pub type Column<'a> = Box<dyn ToSql + Sync + 'a>;
 
-fn column<'a, R: Copy, T: ToSql + Sync + 'a>(rows: &[R], cell: impl Fn(R) -> T) -> Column<'a> {
+pub fn column<'a, R: Copy, T: ToSql + Sync + 'a>(rows: &[R], cell: impl Fn(R) -> T) -> Column<'a> {
     Box::new(Vec::from_iter(rows.iter().copied().map(cell)))
 }
 
-async fn execute(client: &Client, statement: &str, columns: &[Column<'_>]) -> Result<u64> {
+pub async fn execute(client: &Client, statement: &str, columns: &[Column<'_>]) -> Result<u64> {
     Ok(client.execute_raw(statement, columns.iter().map(|it| &**it)).await?)
 }
 

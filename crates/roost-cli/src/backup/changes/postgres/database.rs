@@ -54,6 +54,10 @@ impl Database {
         }
         config.keepalives_idle(SILENCE).keepalives_interval(SILENCE / PROBES);
         config.keepalives_retries(PROBES);
+        // No keepalive is sent while bytes wait for their acknowledgement.
+        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(2 * SILENCE));
+        // Or a silent host would use up the time of those after it.
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(SILENCE));
         let tls = ClientConfig::builder_with_provider(roost_tls::provider_for_any_server())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(authorities(authority.as_deref())?);
@@ -62,8 +66,8 @@ impl Database {
 
     pub async fn connect(&self) -> Result<Client> {
         let patience = self.config.get_connect_timeout().copied().unwrap_or(SILENCE);
-        let hosts = self.config.get_hosts().len().max(1) as u32;
-        let connect = tokio::time::timeout(patience * hosts, self.config.connect(self.tls.clone()));
+        let tries = self.config.get_hosts().len() as u32 + 1;
+        let connect = tokio::time::timeout(patience * tries, self.config.connect(self.tls.clone()));
         let (client, connection) = match connect.await.ok().context("it does not answer")? {
             Err(error) if error.to_string().contains("TLS") => Err(error).context(
                 "name its authority with `?sslrootcert=FILE`, or go without TLS by `?sslmode=disable`",
@@ -74,9 +78,13 @@ impl Database {
         tokio::spawn(connection);
         // Or the lock of a reader whose machine has gone would last for hours.
         let (idle, interval) = (SILENCE.as_secs(), (SILENCE / PROBES).as_secs());
+        // PostgreSQL has the last setting from release 12 on.
+        let unanswered_ms = 2 * SILENCE.as_millis();
         let probe = format!(
             "set tcp_keepalives_idle = {idle}; set tcp_keepalives_interval = {interval}; \
-             set tcp_keepalives_count = {PROBES}"
+             set tcp_keepalives_count = {PROBES}; \
+             select set_config(name, '{unanswered_ms}', false) from pg_settings \
+             where name = 'tcp_user_timeout'"
         );
         client.batch_execute(&probe).await?;
         let encoding: String = client.query_one("show server_encoding", &[]).await?.try_get(0)?;
@@ -118,6 +126,18 @@ fn authorities(file: Option<&str>) -> Result<RootCertStore> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Keepalives are sent only on an idle connection, and a reader's never is for long.
+    #[test]
+    fn a_silent_machine_is_given_up_though_bytes_are_in_flight_and_the_next_is_tried() {
+        let limits = |url| {
+            let config = Database::named(url).unwrap().config;
+            [config.get_tcp_user_timeout(), config.get_connect_timeout()].map(|it| it.copied())
+        };
+        assert_eq!(limits("postgres://u@one,two/shop"), [Some(2 * SILENCE), Some(SILENCE)]);
+        let own = limits("postgres://u@one/shop?tcp_user_timeout=5000&connect_timeout=5");
+        assert_eq!(own, [Some(Duration::from_secs(5)); 2]);
+    }
 
     #[test]
     fn another_machine_is_reached_by_tls_unless_the_url_says_otherwise() {

@@ -5,6 +5,7 @@
 
 mod batch;
 mod database;
+mod insert;
 mod jsonb;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,12 +138,17 @@ impl Sink for Tables {
     }
 
     fn is_lasting(error: &Error) -> bool {
-        // Connections, a standby, deadlocks, a lack of room, locks, shutdowns and disks.
-        const PASSING: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
-
-        let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
-        code.is_some_and(|code| !PASSING.iter().any(|class| code.code().starts_with(class)))
+        state_of(error).is_some_and(|state| !is_passing(state))
     }
+}
+
+fn state_of(error: &Error) -> Option<&str> {
+    error.downcast_ref().and_then(tokio_postgres::Error::code).map(SqlState::code)
+}
+
+/// Connections, a standby, deadlocks, a lack of room, locks, shutdowns and disks.
+fn is_passing(state: &str) -> bool {
+    ["08", "25", "40", "53", "55", "57", "58"].iter().any(|class| state.starts_with(class))
 }
 
 /// It lasts as long as the connection. That of a reader which was just killed may take a moment to end.
@@ -176,6 +182,12 @@ async fn own_row(client: &Client, schema: &str) -> Result<tokio_postgres::Row> {
              insert into {table} (step, classes) values (0, '{{}}')"
         );
         client.batch_execute(&create).await?;
+    }
+    // It has no key, and a table that is published cannot be updated without an identity.
+    let look = "select relreplident = 'd' and pg_has_role(relowner, 'usage') from pg_class \
+        where oid = to_regclass($1)";
+    if client.query_one(look, &[&table]).await?.try_get(0)? {
+        client.batch_execute(&format!("alter table {table} replica identity full")).await?;
     }
     Ok(client.query_one(&format!("select step, classes, cursor from {table}"), &[]).await?)
 }
