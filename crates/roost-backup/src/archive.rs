@@ -16,6 +16,8 @@ use crate::names::{CharterName, IDENTITY, SHARDS};
 use crate::store::{NoBackup, Store};
 
 const FORMAT: u32 = 1;
+/// A file counts as damaged once this many reads in a row have failed while its store answered.
+pub(crate) const READ_TRIES: usize = 3;
 
 #[derive(Clone)]
 pub struct Archive {
@@ -253,8 +255,24 @@ impl Archive {
         }
     }
 
-    /// The file is of about `bytes` as stored.
+    /// The file is of about `bytes` as stored. One answer shows no damage, since it may be a proxy's page.
     pub(crate) async fn read_with<T: Send + 'static>(
+        &self,
+        name: String,
+        bytes: u64,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T> {
+        let is_damage = |it: &BadFile| it.flaw == Flaw::Damaged;
+        for _ in 1..READ_TRIES {
+            match self.read_once(name.clone(), bytes, decode).await {
+                Err(error) if error.downcast_ref().is_some_and(is_damage) => {}
+                read => return read,
+            }
+        }
+        self.read_once(name, bytes, decode).await
+    }
+
+    async fn read_once<T: Send + 'static>(
         &self,
         name: String,
         bytes: u64,

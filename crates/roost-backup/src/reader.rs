@@ -205,6 +205,17 @@ impl Reader {
         Unrestorable::File(bad.to_string()).into()
     }
 
+    /// One of the shard's log files that this reader has failed to read, and that goes past `at`.
+    pub(crate) async fn bad_log_after(&self, shard: ShardId, at: Stamp) -> Result<Option<BadFile>> {
+        // A bucket charges for each listing.
+        if self.bad.lock().is_empty() {
+            return Ok(None);
+        }
+        let logs = self.archive.logs(shard, at, at.micros).await?;
+        let mut next = logs.iter().filter(|(log, _)| log.after <= at && at < log.through);
+        Ok(next.find_map(|(log, _)| self.bad.lock().get(&log.file(shard)).cloned()))
+    }
+
     pub(crate) async fn usable_bases(&self, shard: ShardId) -> Result<Vec<BaseName>> {
         let mut bases = self.archive.bases(shard).await?;
         bases.retain(|base| !self.bad.lock().contains_key(&base.index(shard)));

@@ -9,7 +9,7 @@ use roost_core::ids::ShardId;
 use serde::de::DeserializeOwned;
 
 use crate::Stamp;
-use crate::archive::{Archive, BadFile, Flaw};
+use crate::archive::{Archive, BadFile, Flaw, READ_TRIES};
 use crate::moment::Moment;
 use crate::names::{DAMAGED, Hour};
 use crate::reader::Reader;
@@ -19,8 +19,6 @@ const MOST_FILES: usize = 128;
 const MOST_BYTES: u64 = 32 << 20;
 /// A file is read again once it has been known this many times as long, since a bucket charges for reads.
 const BACKOFF: u32 = 4;
-/// A file counts as damaged once this many reads in a row have failed while its store answered.
-const READ_TRIES: usize = 3;
 
 #[derive(Default)]
 pub struct Scrubber {

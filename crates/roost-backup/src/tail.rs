@@ -65,8 +65,14 @@ impl Tail {
         }
         // A listing takes time, so it may have missed a file that came before the one that it saw.
         let (hole, from) = (self.list(reader).await?, Moment(at.micros));
+        if self.reach > at {
+            return Ok(());
+        }
+        // The store has the file, so the fault may be on the way to it.
+        if let Some(bad) = reader.bad_log_after(shard, at).await? {
+            bail!("{bad}. If it stays so, only `--resync` gets past it");
+        }
         match hole {
-            _ if self.reach > at => Ok(()),
             Some(to) => bail!(BrokenFeed(format!(
                 "the store lacks the log of shard {shard} from {from} to {to}. The backup has a gap, \
                  or that is older than it keeps"

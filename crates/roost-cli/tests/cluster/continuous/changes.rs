@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::Write;
 use std::path::Path;
 use std::process::Stdio;
 
@@ -9,7 +10,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use super::moment;
+use super::troubles::log_files;
+use super::{moment, until_backed_up};
 use crate::harness::{Cluster, ROOST, Ran, Writers, call, put, shell, until};
 
 /// By tenant, class, id, field and key, as JSON.
@@ -190,4 +192,41 @@ async fn known_bug_lines_that_a_pipes_consumer_never_stored_are_given_again() {
         !lines.is_empty(),
         "KNOWN BUG: nothing tells the feed what a pipe's consumer has stored"
     );
+}
+
+#[tokio::test]
+async fn one_bad_answer_is_read_again_and_a_file_that_stays_bad_is_named_and_no_gap() {
+    let cluster = Cluster::test_bed().await;
+    put(&cluster.client("nyc1-0"), "r", 1).await;
+    let store = backed_up(&cluster).await;
+    let shard = cluster.roost(&["inspect", "register", "r", "--json"]).await.json()["shard"].take();
+    changes(&cluster, "cursor", &[]).await.ok();
+    let logs = || log_files(store.path(), 0);
+    let next = logs().len();
+    until("two more log files are written", async || logs().get(next + 1).cloned()).await;
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    cluster.roost(&["backup", "stop"]).await.ok();
+
+    let (log, from) = (&logs()[next], store.path().to_str().unwrap());
+    let sound = std::fs::read(log).unwrap();
+    std::fs::write(log, "Back soon").unwrap();
+    let error = changes(&cluster, "cursor", &["--store", from]).await.error();
+    let name = log.file_name().unwrap().to_str().unwrap();
+    assert!(error.contains(name) && !error.contains("gap"), "{error}");
+    std::fs::write(log, sound).unwrap();
+
+    // A pipe gives its first reader a page, and the file is back for the next.
+    let mut bases = std::fs::read_dir(format!("{from}/shards/{shard}/parts")).unwrap();
+    let part = bases.next().unwrap().unwrap().path().join("0");
+    let aside = store.path().join("aside");
+    std::fs::rename(&part, &aside).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &part, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::spawn(move || {
+        let mut pipe = File::options().write(true).open(&part).unwrap();
+        std::fs::rename(aside, part).unwrap();
+        pipe.write_all(b"Back soon").unwrap();
+    });
+    let got = cluster.roost(&["get", "register", "r", "--from", from, "--at", &then]).await;
+    assert_eq!(got.json(), json!({"value": 1}));
 }
