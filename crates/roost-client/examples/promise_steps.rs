@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Step {
+    trial: String,
     gateways: Vec<String>,
     timeout_ms: u64,
     way: String,
@@ -54,7 +55,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut clients = HashMap::new();
     while let Some(line) = tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await? {
         let step: Step = serde_json::from_str(&line?)?;
-        let client = clients.entry((step.gateways.clone(), step.timeout_ms)).or_insert_with(|| {
+        let name = (step.trial.clone(), step.gateways.clone(), step.timeout_ms);
+        let client = clients.entry(name).or_insert_with(|| {
             let builder = Client::builder(&step.gateways);
             builder.patience(Duration::from_millis(step.timeout_ms)).build().expect("they are URLs")
         });

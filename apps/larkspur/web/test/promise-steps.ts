@@ -4,7 +4,8 @@
 import { Roost, RoostError } from "roost-client";
 
 export interface Step {
-  /** Steps with the same gateways and time share a client, and so a session. */
+  /** Steps of one trial with the same gateways and time share a client, and so a session. */
+  trial: string;
   gateways: string[];
   timeoutMs: number;
   way: "call" | "route";
@@ -18,8 +19,8 @@ export type Ending = { value: unknown } | { code: string; outcome: string };
 
 const clients = new Map<string, Roost>();
 
-async function send({ gateways, timeoutMs, way, method, id, key, snapshot }: Step) {
-  const name = `${gateways} ${timeoutMs}`;
+async function send({ trial, gateways, timeoutMs, way, method, id, key, snapshot }: Step) {
+  const name = `${trial} ${gateways} ${timeoutMs}`;
   const roost = clients.get(name) ?? new Roost({ gateways, timeoutMs });
   clients.set(name, roost);
   if (way === "route") {

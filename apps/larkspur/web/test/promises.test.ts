@@ -157,10 +157,13 @@ const EITHER_FRONT: Record<string, (trial: Trial) => Promise<void>> = {
     assert.deepEqual(await send("sell", { gateways: [DOORS.queueing, front] }), { value: 1 });
   },
 
-  async "proofs: a cache's answer is none"({ send, front }) {
+  async "proofs: a cache's answer is none"({ send, front, way, id }) {
     const gateways = [DOORS.caching, front];
     assert.deepEqual(await send("sold", { gateways: [DOORS.caching] }), { value: 0 });
     await send("sell");
+    const path = way === "call" ? `/v1/objects/hall/${id}/sold` : `/halls/${id}/sold`;
+    const kept = await (await fetch(DOORS.caching + path)).json();
+    assert.equal(kept.result ?? kept, 0, "the cache has kept the first answer");
     assert.deepEqual(await send("sold", { gateways }), { value: 1 });
   },
 
@@ -213,10 +216,11 @@ for (const [where, front, promises] of TABLE) {
   for (const [promise, check] of Object.entries(promises)) {
     for (const [client, perform] of Object.entries(CLIENTS)) {
       for (const way of ["call", "route"] as const) {
-        const usual = { gateways: [front], timeoutMs: PATIENT_MS, way, id: `hall-${++halls}` };
+        const id = `hall-${++halls}`;
+        const usual = { trial: id, gateways: [front], timeoutMs: PATIENT_MS, way, id };
         const send: Trial["send"] = (method, more) => perform({ ...usual, method, ...more });
         test(`${promise} (a ${way} from ${client}, ${where})`, () =>
-          check({ front, way, id: usual.id, send }));
+          check({ front, way, id, send }));
       }
     }
   }
