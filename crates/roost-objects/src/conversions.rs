@@ -35,6 +35,12 @@ const RUN: u64 = u64::MAX;
 /// A limit on time, or a full disk, need not stop it again.
 const RETRY_AFTER: Duration = Duration::from_mins(1);
 
+/// A migration that passes its limit of steps is taken never to end. Any may have this part of the longest
+/// chain of timers, and more for its object's rows and bytes.
+const CHAIN_TURNS_PER_FREE_STEP: u32 = 32;
+const STEPS_PER_ROW: u64 = 4;
+const BYTES_PER_STEP: u64 = 64;
+
 /// Stored once the migration has returned.
 #[derive(Serialize, Deserialize)]
 struct CopyProgress {
@@ -81,17 +87,17 @@ impl Owner<'_> {
         match progress.filter(|it| (it.version, it.schema) == present) {
             Some(progress) => ConversionStage::Copying(progress.through),
             None => {
-                self.state.conversions.waiting.push_back(object.key.clone());
+                self.state.conversions.enqueue(&object.key, self.txn.cx.now.instant);
                 ConversionStage::Waiting
             }
         }
     }
 
     pub fn begin_waiting_conversions(&mut self) {
-        while !self.state.conversions.waiting.is_empty()
+        while self.state.conversions.has_any()
             && !self.txn.is_entry_full()
-            && let Some(running) = self.state.conversions.take_place()
-            && let Some(key) = self.state.conversions.waiting.pop_front()
+            && self.txn.log().may_grow(self.txn.cx)
+            && let Some((key, running)) = self.state.conversions.take_place(self.txn.cx.now.instant)
         {
             self.with_object(&key, |owner, object| {
                 if let Some(ConversionStage::Waiting) = object.conversion_stage() {
@@ -101,6 +107,19 @@ impl Owner<'_> {
                 }
             });
         }
+    }
+
+    /// Whether its migration cannot begin, since the disks could not hold the new rows beside the old.
+    pub fn awaits_room(&self, object: &Object) -> bool {
+        let is_resting =
+            || self.state.conversions.is_resting(object.key.tenant(), self.txn.cx.now.instant);
+        matches!(object.conversion_stage(), Some(ConversionStage::Waiting))
+            && (!self.may_grow(object) || is_resting())
+    }
+
+    fn wait_for_place(&mut self, object: &mut Object, rest: Duration) {
+        conversion_of(object).enter(ConversionStage::Waiting);
+        self.state.conversions.enqueue(&object.key, self.txn.cx.now.instant + rest);
     }
 
     /// Does its next step, unless that takes a turn.
@@ -119,12 +138,15 @@ impl Owner<'_> {
             return None;
         } else if staged_run(&self.txn, object) != Some(RUN) {
             // A restore has taken the place of its rows.
-            conversion_of(object).enter(ConversionStage::Waiting);
-            self.state.conversions.waiting.push_back(object.key.clone());
+            self.wait_for_place(object, Duration::ZERO);
             return None;
         } else if !self.may_grow(object) {
-            let why = "a disk is too full for the migrated rows beside the old ones";
-            self.fail_conversion(object, Failure::Panicked(why.into()));
+            // Its own rows may have filled the disks, and would at once again.
+            discard_staged_rows(&mut self.tasks(), object);
+            self.save(object, Patch::default());
+            self.wait_for_place(object, RETRY_AFTER);
+            return None;
+        } else if self.has_used_up_its_steps(object) {
             return None;
         }
         let key = object.key.clone();
@@ -149,11 +171,35 @@ impl Owner<'_> {
         None
     }
 
+    /// If so, it counts more of the object's rows, which few migrations need, or else fails it.
+    fn has_used_up_its_steps(&mut self, object: &mut Object) -> bool {
+        let free = u64::from(self.txn.cx.longest_chain / CHAIN_TURNS_PER_FREE_STEP);
+        let space = object.space.clone();
+        let running = match &mut conversion_of(object).stage {
+            ConversionStage::Running(it) if it.steps > free + it.steps_earned => it,
+            _ => return false,
+        };
+        let Some(after) = running.uncounted.take() else {
+            let why = "it has used far more rows than its object has, and may never end";
+            self.fail_conversion(object, Failure::Panicked(why.into()));
+            return true;
+        };
+        let Stride { rows, more_after } =
+            self.txn.space(&space).page(DATA_PREFIX, after.as_deref(), STEP_BYTES);
+        charge_step(&mut self.txn, &rows);
+        let earned = rows.iter().map(|(_, it)| STEPS_PER_ROW + it.len() as u64 / BYTES_PER_STEP);
+        running.steps_earned += earned.sum::<u64>();
+        running.uncounted = more_after.map(Some);
+        true
+    }
+
     pub fn end_migration_step(&mut self, object: &mut Object, result: TurnResult) {
         object.running = false;
         let stage = object.conversion.as_mut().map(|it| &mut it.stage);
         match (stage, result) {
-            (Some(ConversionStage::Running(it)), Ok(Ok(step))) => it.unstaged = Some(step),
+            (Some(ConversionStage::Running(it)), Ok(Ok(step))) => {
+                (it.unstaged, it.steps) = (Some(step), it.steps + 1);
+            }
             (Some(ConversionStage::Running(_)), Ok(Err(why))) => self.fail_conversion(object, why),
             // It has not run, or its conversion has been dropped.
             _ => {}

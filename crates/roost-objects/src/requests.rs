@@ -173,7 +173,9 @@ impl Owner<'_> {
             return Some(Problem::Unavailable);
         }
         if !object.can_run() {
-            return Some(if object.awaits_rows() {
+            return Some(if self.awaits_room(object) {
+                Problem::DiskFull
+            } else if object.awaits_rows() {
                 Problem::Unavailable
             } else {
                 Problem::OldBuild

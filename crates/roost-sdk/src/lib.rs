@@ -13,6 +13,8 @@ mod class;
 #[doc(hidden)]
 pub mod console;
 #[doc(hidden)]
+pub mod cpu;
+#[doc(hidden)]
 pub mod difference;
 pub mod edge;
 mod effect;

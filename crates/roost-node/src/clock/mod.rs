@@ -101,9 +101,9 @@ pub fn boot_id() -> io::Result<String> {
     Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned())
 }
 
-/// The processor time that the calling thread has used.
+/// The processor time that the calling thread has used, with that of the migrations that it has waited for.
 pub fn thread_time() -> Duration {
-    Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
+    roost_sdk::cpu::thread_time()
 }
 
 /// The processor time that all threads have used.

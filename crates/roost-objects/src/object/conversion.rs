@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Life, Object};
 
-/// Of one shard. Each takes a thread, and in TypeScript an instance of the engine.
+/// Of one shard, but a tenant with none may always begin one. Each takes a thread, and in TypeScript an
+/// instance of the engine.
 const RUNNING_AT_ONCE: usize = 4;
 const MAX_REPORTS: usize = 16;
 
@@ -40,6 +41,11 @@ pub struct RunningMigration {
     pub paused: Arc<PausedMigration>,
     /// What its last step came to, until an entry has room for that.
     pub unstaged: Option<Completion>,
+    pub steps: u64,
+    /// The steps that its object's rows allow, as far as they have been counted.
+    pub steps_earned: u64,
+    /// Where that count goes on, until it has ended.
+    pub uncounted: Option<Option<Bytes>>,
     _place: Arc<()>,
 }
 
@@ -62,10 +68,23 @@ pub enum ConversionProgress {
 }
 
 #[derive(Default)]
-pub struct Conversions {
-    /// Each running migration holds a clone.
+struct TenantMigrations {
+    /// Each that runs holds a clone.
     places: Arc<()>,
-    pub waiting: VecDeque<ObjectKey>,
+    waiting: VecDeque<ObjectKey>,
+    /// None begins before this.
+    rests_until: Instant,
+}
+
+impl TenantMigrations {
+    fn running(&self) -> usize {
+        Arc::strong_count(&self.places) - 1
+    }
+}
+
+#[derive(Default)]
+pub struct Conversions {
+    tenants: BTreeMap<String, TenantMigrations>,
     /// Of the first few. A failure stays after its instance has been dropped.
     reports: BTreeMap<ObjectKey, ConversionProgress>,
     /// Each tenant and class with a migration that has failed since the last deploy.
@@ -73,12 +92,39 @@ pub struct Conversions {
 }
 
 impl Conversions {
-    pub fn take_place(&self) -> Option<RunningMigration> {
-        (Arc::strong_count(&self.places) <= RUNNING_AT_ONCE).then(|| RunningMigration {
+    /// The object is to wait for a place, and its tenant's others too until `not_before`.
+    pub fn enqueue(&mut self, object: &ObjectKey, not_before: Instant) {
+        let tenant = self.tenants.entry(object.tenant().to_owned()).or_default();
+        tenant.waiting.push_back(object.clone());
+        tenant.rests_until = tenant.rests_until.max(not_before);
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.tenants.is_empty()
+    }
+
+    pub fn is_resting(&self, tenant: &str, now: Instant) -> bool {
+        self.tenants.get(tenant).is_some_and(|it| now < it.rests_until)
+    }
+
+    /// For the next object of the tenant that runs the fewest.
+    pub fn take_place(&mut self, now: Instant) -> Option<(ObjectKey, RunningMigration)> {
+        self.tenants.retain(|_, it| !it.waiting.is_empty() || it.running() > 0);
+        let running: usize = self.tenants.values().map(TenantMigrations::running).sum();
+        let ready =
+            self.tenants.values_mut().filter(|it| !it.waiting.is_empty() && it.rests_until <= now);
+        let tenant = ready
+            .min_by_key(|it| it.running())
+            .filter(|it| it.running() == 0 || running < RUNNING_AT_ONCE)?;
+        let migration = RunningMigration {
             paused: Arc::default(),
             unstaged: None,
-            _place: Arc::clone(&self.places),
-        })
+            steps: 0,
+            steps_earned: 0,
+            uncounted: Some(None),
+            _place: Arc::clone(&tenant.places),
+        };
+        Some((tenant.waiting.pop_front()?, migration))
     }
 
     /// New code may mend what has failed.
@@ -191,5 +237,24 @@ impl Object {
     pub fn has_conversion_steps(&self) -> bool {
         use ConversionStage::{Copying, Running};
         matches!(self.conversion_stage(), Some(Running(_) | Copying(_)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_that_runs_no_migration_waits_for_no_other() {
+        let (mut conversions, now) = (Conversions::default(), Instant::default());
+        let hall = |tenant, id: usize| ObjectKey::new(tenant, "hall", &id.to_string()).unwrap();
+        (0..10).for_each(|id| conversions.enqueue(&hall("busy", id), now));
+        let mut busy = Vec::from_iter(std::iter::from_fn(|| conversions.take_place(now)));
+        assert_eq!(busy.len(), RUNNING_AT_ONCE);
+        (0..2).for_each(|id| conversions.enqueue(&hall("other", id), now));
+        let first = conversions.take_place(now).unwrap();
+        assert!(first.0 == hall("other", 0) && conversions.take_place(now).is_none());
+        busy.truncate(2);
+        assert_eq!(conversions.take_place(now).unwrap().0, hall("other", 1));
     }
 }

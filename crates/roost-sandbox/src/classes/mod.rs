@@ -10,7 +10,7 @@ mod stand_ins;
 mod state;
 mod turn;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -47,6 +47,8 @@ pub struct TurnScope {
     rights: Rights,
     /// Each with the place of its field.
     scans: RefCell<Vec<(usize, Scan)>>,
+    /// How often a migration has had a turn's time again.
+    renewals: Cell<u32>,
     /// Only for a watch.
     stand_ins: Option<StandIns>,
 }

@@ -152,7 +152,15 @@ impl TurnScope {
         stand_ins: Option<StandIns>,
     ) -> Rc<Self> {
         let (program, draft) = (Arc::clone(program), Rc::clone(draft));
-        Rc::new(Self { program, class, draft, rights, scans: Default::default(), stand_ins })
+        Rc::new(Self {
+            program,
+            class,
+            draft,
+            rights,
+            scans: Default::default(),
+            renewals: Default::default(),
+            stand_ins,
+        })
     }
 }
 

@@ -40,6 +40,8 @@ const HEAVY_PAGE_CPU: Duration = TURN_CPU.saturating_mul(5);
 
 /// Once a migration has used this much, its next use of a row ends a step, and it has a turn's time again.
 const MIGRATION_STEP_CPU: Duration = Duration::from_millis(5);
+/// A few megabytes of garbage at most. Left to the engine, a collection would be long, and charged to one row.
+const RENEWALS_PER_COLLECTION: u32 = 4;
 /// The host keeps each until the run ends. No method has the time to open so many.
 const MAX_SCANS: usize = 1 << 20;
 
@@ -173,6 +175,10 @@ impl Field {
         if matches!(scope.rights, Rights::Migrate) && js.has_used_cpu(MIGRATION_STEP_CPU) {
             scope.draft.end_migration_step();
             js.renew_cpu();
+            scope.renewals.update(|it| (it + 1) % RENEWALS_PER_COLLECTION);
+            if scope.renewals.get() == 0 {
+                js.collect_garbage()?;
+            }
         }
         let own =
             |place: usize| scope.class.fields.get(place.checked_sub(scope.class.first_field)?);

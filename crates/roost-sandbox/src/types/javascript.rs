@@ -77,7 +77,9 @@ impl Data {
                 let object = js.object()?;
                 for (name, value) in entries {
                     let name = js.atom(name)?;
-                    value.give_as_member(js, atoms, object, name)?;
+                    if !value.give_as_member(js, atoms, object, name)? {
+                        js.free_atom(name)?;
+                    }
                 }
                 Ok(object)
             }
@@ -96,12 +98,17 @@ impl Data {
         }
     }
 
-    fn give_as_member(&self, js: &mut Js, atoms: &[Atom], object: Value, name: Atom) -> Result<()> {
+    /// Says whether the name has been kept among those of nulls.
+    fn give_as_member(
+        &self,
+        js: &mut Js,
+        atoms: &[Atom],
+        object: Value,
+        name: Atom,
+    ) -> Result<bool> {
         let value = self.give(js, atoms)?;
-        if value == Value::UNDEFINED {
-            js.names_of_nulls().insert(name);
-        }
-        js.define(object, name, value)
+        let is_kept = value == Value::UNDEFINED && js.names_of_nulls().insert(name);
+        js.define(object, name, value).map(|()| is_kept)
     }
 }
 
@@ -221,6 +228,7 @@ impl Source for Reader<'_, '_> {
             let was_null = value == Value::UNDEFINED
                 && *expected == Type::Json
                 && self.js.names_of_nulls().contains(&key);
+            self.js.free_atom(key)?;
             Ok((name, if was_null { Value::NULL } else { self.hold(value) }))
         });
         entries.collect()

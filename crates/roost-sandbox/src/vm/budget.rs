@@ -46,7 +46,12 @@ impl Budget {
     }
 
     pub fn renew(&mut self) {
-        *self = Self::new(self.cpu, self.memory_bytes);
+        self.renew_with(self.cpu);
+    }
+
+    /// Returns the limit that it had.
+    pub fn renew_with(&mut self, cpu: Duration) -> Duration {
+        std::mem::replace(self, Self::new(cpu, self.memory_bytes)).cpu
     }
 
     pub fn has_used(&mut self, cpu: Duration) -> bool {

@@ -67,6 +67,7 @@ api! {
     new_proxy = JS_NewProxy(u32, u64, u64) -> u64;
     is_proxy = JS_IsProxy(u64) -> i32;
     new_atom = JS_NewAtomLen(u32, u32, u32) -> u32;
+    free_atom = JS_FreeAtom(u32, u32) -> ();
     value_to_atom = JS_ValueToAtom(u32, u64) -> u32;
     atom_to_c_string = JS_AtomToCStringLen(u32, u32, u32) -> u32;
     define_property = JS_DefinePropertyValue(u32, u64, u32, u64, i32) -> i32;
@@ -170,6 +171,15 @@ impl<'a> Js<'a> {
     /// Lets the run take all its CPU time again.
     pub fn renew_cpu(&mut self) {
         self.store.data_mut().budget.renew();
+    }
+
+    /// Takes none of the run's CPU time, and renews that. The engine no longer collects by itself in this run.
+    pub fn collect_garbage(&mut self) -> Result<()> {
+        let own = self.store.data_mut().budget.renew_with(Duration::from_secs(1));
+        self.api.set_gc_threshold.call(&mut self.store, (self.roots.runtime, u32::MAX))?;
+        self.api.run_gc.call(&mut self.store, (self.roots.runtime,))?;
+        self.store.data_mut().budget.renew_with(own);
+        Ok(())
     }
 
     /// Runs a script in strict mode. Stacks name it `file`.
@@ -283,6 +293,11 @@ impl Js<'_> {
         self.succeeded(atom != 0).map(|()| Atom(atom))
     }
 
+    /// A long migration is one run, so it would otherwise keep every name that it has met.
+    pub fn free_atom(&mut self, name: Atom) -> Result<()> {
+        call!(self.free_atom(name.0))
+    }
+
     pub fn atom_of(&mut self, name: Value) -> Result<Atom> {
         let atom = call!(self.value_to_atom(name.0))?;
         self.succeeded(atom != 0).map(|()| Atom(atom))
@@ -393,7 +408,9 @@ impl Js<'_> {
 
     pub fn name_of(&mut self, key: Atom) -> Result<Option<String>> {
         let at = call!(self.atom_to_c_string(self.roots.scratch, key.0))?;
-        Ok(String::from_utf8(self.output(at)?).ok())
+        let name = self.output(at)?;
+        call!(self.free_c_string(at))?;
+        Ok(String::from_utf8(name).ok())
     }
 
     /// As [`Self::text`], for a message, in which a broken character does no harm.

@@ -63,3 +63,48 @@ async fn a_long_migration_that_fails_shows_in_the_status_and_a_mended_one_ends()
     assert!(!status().await.contains("migrat"));
     cluster.stop().await;
 }
+
+/// Runs this for each seat, as a migration that then stores how many seats it has seen.
+async fn assert_migration_ends(for_each_seat: &str) {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&hall(""), &[]).await.unwrap();
+    let stadium = cluster.client.object("hall", "stadium");
+    for from in (0..SEATS).step_by(250) {
+        stadium.call::<()>("fill", &json!({"from": from})).await.unwrap();
+    }
+    let migrated = hall(&format!(
+        r#"
+        codes = cell(t.record(t.int()), {{}});
+        count = cell(t.int(), 0);
+        migrate = migration({{ schema: 2 }}, () => {{
+          let count = 0;
+          for (const [seat] of this.seats) {{ {for_each_seat}; count++; }}
+          this.count.set(count);
+        }});
+        seen = read({{}}, () => this.count.get());
+        "#
+    ));
+    cluster.deploy(&migrated, &[]).await.unwrap();
+    let seen = loop {
+        match stadium.read::<u64>("seen", &()).await {
+            Err(error) if error.is_passing() => {}
+            seen => break seen.unwrap().result,
+        }
+    };
+    assert_eq!(seen, SEATS);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_long_migration_keeps_no_name_of_the_records_that_it_has_used() {
+    let name = r#"`${seat}`.padEnd(2000, "x")"#;
+    assert_migration_ends(&format!("this.codes.set({{ [{name}]: 1 }}), this.codes.get()")).await;
+}
+
+#[tokio::test]
+async fn a_long_migration_is_not_charged_for_collecting_its_cycles() {
+    assert_migration_ends(
+        "const order = { lines: [] as object[] }; for (let n = 0; n < 24; n++) order.lines.push({ order, seat })",
+    )
+    .await;
+}

@@ -5,11 +5,13 @@
 //! turn. It then has a thread of its own, which keeps its variables between two turns, and runs only
 //! while a turn waits for it.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -21,7 +23,7 @@ use crate::runtime::{
 };
 use crate::shape::Gaps;
 use crate::state::{Draft, Guard, Unreadable};
-use crate::{Caller, Failure, Secrets, limits};
+use crate::{Caller, Failure, Secrets, cpu, limits};
 
 /// In TypeScript these take about 3 ms, once for each object.
 const ROWS_IN_TURN: usize = 512;
@@ -81,7 +83,8 @@ pub fn run_step(
         None => MigrationThread::start(class, Arc::clone(migrate), Arc::clone(gaps), from)?,
     };
     let step = thread.rows.send(rows).ok().and_then(|()| thread.steps.recv().ok());
-    let Step { changed, ending, logged } = step.expect("its thread answers each step");
+    let Step { changed, ending, logged, cpu } = step.expect("its thread answers each step");
+    cpu::take_on(cpu);
     for (level, line) in logged.into_iter().flat_map(|it| it.lines) {
         console::log(level, &Secrets::hide_current_in(line));
     }
@@ -101,6 +104,7 @@ struct Step {
     changed: RowChanges,
     ending: Result<Ending, Failure>,
     logged: Option<Logged>,
+    cpu: Duration,
 }
 
 impl MigrationThread {
@@ -112,7 +116,7 @@ impl MigrationThread {
     ) -> Result<Self, Failure> {
         let ((rows, given), (done, steps)) = (channel(), channel());
         let work = move || {
-            let turns = Rc::new(Turns { rows: Arc::default(), given, done });
+            let turns = Rc::new(Turns { rows: Arc::default(), given, done, cpu: Cell::default() });
             let draft = Rc::new(Draft::new(turns.rows.clone(), Guard::new(gaps, class)));
             let own = Rc::clone(&turns);
             let end_step = move |draft: &Draft| {
@@ -138,6 +142,8 @@ struct Turns {
     rows: Arc<LentRows>,
     given: Receiver<Arc<dyn Rows>>,
     done: Sender<Step>,
+    /// Its thread's, as its last step ended.
+    cpu: Cell<Duration>,
 }
 
 impl Turns {
@@ -149,7 +155,8 @@ impl Turns {
     fn end_step(&self, draft: &Draft, ending: Result<Ending, Failure>) {
         self.rows.with(|lent| *lent = None);
         let ending = draft.guard.met().map_or(ending, |_| Err(Failure::NoSuchMethod));
-        _ = self.done.send(Step { changed: draft.take_step(), ending, logged: console::take() });
+        let (changed, logged, used) = (draft.take_step(), console::take(), cpu::thread_time());
+        _ = self.done.send(Step { changed, ending, logged, cpu: used - self.cpu.replace(used) });
     }
 }
 
@@ -175,5 +182,25 @@ impl Rows for LentRows {
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         self.lent().scan(range, direction, limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn the_thread_that_waits_for_a_step_is_charged_its_time() {
+        const WORK: Duration = Duration::from_millis(20);
+        let migrate: Arc<Migrate> = Arc::new(|_, _| {
+            while cpu::thread_time() < WORK {}
+            Ok(())
+        });
+        let (before, rows) = (cpu::thread_time(), Arc::new(BTreeMap::<Bytes, Bytes>::new()));
+        run_step(("hall", &migrate, &Arc::default()), &PausedMigration::default(), 1, rows)
+            .unwrap();
+        assert!(cpu::thread_time() - before >= WORK);
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::ConversionProgress::{self, Copying, Failed, Placing, Running, Waiting};
-use roost_core::request::{Operation, Placement, Problem};
+use roost_core::request::{IdempotencyKey, Operation, Placement, Problem, Request};
+use roost_core::storage::Room;
 use roost_sdk::runtime::{DeployNumber, Release};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Failure, List, State, Table, Turn, class};
@@ -239,6 +240,66 @@ fn a_delete_ends_it() {
     assert_eq!(summary(&mut sim), json!([1, 0, 0, 0]));
     assert_eq!(progress(&sim), []);
     sim.finish();
+}
+
+#[test]
+fn on_full_disks_it_waits_for_room_and_no_key_keeps_a_failure() {
+    for is_under_way in [false, true] {
+        let mut sim = old_hall(1);
+        let set_room = |sim: &mut Sim, room| sim.nodes().for_each(|id| sim.set_room(id, room));
+        let key = Some(IdempotencyKey { text: "once".into(), sequence: 0 });
+        let (tip, lon1) =
+            (Request { key, ..write_request(&hall(), "tip", json!({})) }, sim.node("lon1"));
+        deploy::<Hall>(&mut sim, 2);
+        if is_under_way {
+            sim.slow_down("tip", ms(20));
+            sim.begin_request(lon1, tip.clone());
+            run_to(&mut sim, STAGES[0]);
+        }
+        set_room(&mut sim, Room::Short);
+        sim.run_for(secs(2));
+        let refused = sim.request(lon1, tip.clone()).unwrap().answer;
+        assert!(matches!(refused, Err((Problem::DiskFull, _))), "{refused:?}");
+        set_room(&mut sim, Room::Ample);
+        sim.run_for(secs(if is_under_way { 70 } else { 5 }));
+        assert_eq!(progress(&sim), [], "it goes on with no call");
+        answer(&mut sim, lon1, tip).result.unwrap();
+        assert_eq!(summary(&mut sim), expected(1));
+    }
+}
+
+#[derive(State)]
+struct EndlessHall {
+    prices: Table<u64, u64>,
+}
+
+#[class(name = "hall", schema = 2)]
+impl EndlessHall {
+    /// In a hall of few seats, it meets each seat again that it has renumbered.
+    #[roost(migrate)]
+    fn migrate(&mut self, _from: u32) {
+        let is_small = !self.prices.contains(&100);
+        let mut from = 0;
+        loop {
+            let Some((seat, price)) = self.prices.range(from..).next() else { break };
+            self.prices.insert(&if is_small { seat + 1000 } else { seat }, &price);
+            from = seat + 1;
+        }
+    }
+
+    pub fn tip(&mut self) {}
+}
+
+#[test]
+fn one_that_never_ends_is_failed_and_one_that_fits_its_object_is_not() {
+    let mut sim = old_hall(1);
+    let (small, nyc1) = (object_key("hall", "club"), sim.node("nyc1"));
+    write(&mut sim, nyc1, &small, "fill", json!({"seats": 10}));
+    sim.limit_chains(1000);
+    deploy::<EndlessHall>(&mut sim, 2);
+    let failed = answer(&mut sim, nyc1, write_request(&small, "tip", json!({}))).result;
+    assert!(matches!(failed, Err(Failure::Panicked(why)) if why.contains("may never end")));
+    write(&mut sim, nyc1, &hall(), "tip", json!({}));
 }
 
 /// Set `ROOST_MIGRATIONS` for more seeds.

@@ -13,7 +13,6 @@ use roost_sdk::runtime::{
 };
 use roost_sdk::shape::Gaps;
 use roost_sdk::{App, Timestamp, console};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::console::{Console, LogLine};
@@ -91,11 +90,11 @@ impl Running {
         let mut handler = pin!(handler);
         let Some((release, source)) = release else { return handler.await };
         poll_fn(|cx| {
-            let began = release.tenant.cpu.is_set().then(thread_cpu_time);
+            let began = release.tenant.cpu.is_set().then(clock::thread_time);
             let tenant = Arc::clone(&release.tenant);
             let step = RUNNING_FOR.sync_scope(tenant, || handler.as_mut().poll(cx));
             if let Some(began) = began {
-                release.tenant.cpu.charge(thread_cpu_time() - began, clock::instant());
+                release.tenant.cpu.charge(clock::thread_time() - began, clock::instant());
             }
             release.keep_lines(|| source.clone());
             step
@@ -144,9 +143,9 @@ impl Classes for Running {
         let Invocation { class, id, call, .. } = invocation;
         self.turns.fetch_add(1, Relaxed);
         let is_timed = self.tenant.cpu.is_set() || fastrand::u32(..TIMED_EVERY) == 0;
-        let began = is_timed.then(thread_cpu_time);
+        let began = is_timed.then(clock::thread_time);
         let ended = self.app.invoke_lacking(&self.gaps, invocation);
-        if let Some(cpu) = began.map(|it| thread_cpu_time() - it) {
+        if let Some(cpu) = began.map(|it| clock::thread_time() - it) {
             self.timed_turns.fetch_add(1, Relaxed);
             self.cpu_nanos.fetch_add(cpu.as_nanos() as u64, Relaxed);
             self.tenant.cpu.charge(cpu, clock::instant());
@@ -157,10 +156,6 @@ impl Classes for Running {
         }
         ended
     }
-}
-
-fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
 impl std::iter::Sum for Usage {
