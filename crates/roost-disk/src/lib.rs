@@ -49,7 +49,7 @@ use self::log::Log;
 pub use self::mark_file::MarkFile;
 use self::read_job::ReadJob;
 use self::segments::Segments;
-use self::space::DiskSpace;
+use self::space::space_of;
 pub use self::store::{Effort, Store, Tidied};
 use self::store_job::{StoreJob, StoreTask};
 pub use self::usage::{Usage, UsageMeter};
@@ -116,8 +116,14 @@ fn contents_of(folder: &Arc<Folder>, owner: Owner) -> io::Result<Disk> {
     let on_failure = folder.clone();
     let store =
         Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-    let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
-    Ok(Disk { store: store.view(), reads: store.reads(), segments, checkpoint_bytes })
+    let checkpoint_bytes = space_of(&folder.store())?.checkpoint_bytes() as usize;
+    Ok(Disk {
+        store: store.view(),
+        reads: store.reads(),
+        owed: store.owed.clone(),
+        segments,
+        checkpoint_bytes,
+    })
 }
 
 /// Locks and reads the folder, which is created if need be, and gives its contents to `replay`.
@@ -153,9 +159,15 @@ fn load<T>(
         let on_failure = folder.clone();
         let mut store =
             Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
+        let checkpoint_bytes = space_of(&folder.store())?.checkpoint_bytes() as usize;
         let (view, reads) = (store.view(), store.reads());
-        let disk = Disk { store: view, reads, segments: contents, checkpoint_bytes };
+        let disk = Disk {
+            store: view,
+            reads,
+            owed: store.owed.clone(),
+            segments: contents,
+            checkpoint_bytes,
+        };
         let has_unlisted_writes = store.has_unlisted_writes(&disk)?;
         let replayed =
             replay(disk).map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;

@@ -19,7 +19,7 @@ use super::segments::{Overwrites, Segments, sync_failure};
 use super::syncs::Syncs;
 use super::worker::Worker;
 
-/// A small disk can fill up within [`MEASURE_EVERY`], so so many logged bytes have it measured too.
+/// The core counts each logged byte as growth until it is measured, though most only overwrite.
 const MEASURE_EVERY_BYTES: usize = 4 << 20;
 
 /// These say that a write was not tried or not allowed, and not that the disk has failed. The kernel

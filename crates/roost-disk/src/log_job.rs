@@ -4,15 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use roost_core::storage::{Append, DiskEvent, Room};
+use roost_core::storage::{Append, DiskEvent};
 
 use super::folder::Folder;
 use super::segments::Segments;
-use super::space::DiskSpace;
+use super::space::space_of;
 use super::syncs::Syncs;
 use super::worker::Job;
 
-/// How often the disk's room is measured while the node logs, or while the disk is short of it.
+/// How often the disk's room is measured while the node logs, or while the disk is near its reserve.
 pub(super) const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) enum LogTask {
@@ -32,8 +32,7 @@ pub(super) struct LogJob {
     segments: Segments,
     syncs: Arc<Syncs>,
     on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
-    /// As last reported.
-    room: Room,
+    was_nearly_full: bool,
     measure_at: Option<Instant>,
 }
 
@@ -45,20 +44,19 @@ impl LogJob {
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> Self {
         let measure_at = Some(Instant::now());
-        Self { folder, segments, syncs, on_event, room: Room::Ample, measure_at }
+        Self { folder, segments, syncs, on_event, was_nearly_full: false, measure_at }
     }
 
     fn measure(&mut self) {
+        self.measure_at = Some(Instant::now() + MEASURE_EVERY);
         // If the disk cannot say, its next write will.
-        let room = DiskSpace::of(self.folder.path()).map_or(self.room, DiskSpace::room);
-        let was = std::mem::replace(&mut self.room, room);
-        if was == Room::Ample && room != was {
+        let Ok(space) = space_of(self.folder.path()) else { return };
+        let is_nearly_full = space.free_bytes < space.reserve_bytes();
+        if !std::mem::replace(&mut self.was_nearly_full, is_nearly_full) && is_nearly_full {
             tracing::warn!("the disk is nearly full, so shards may refuse writes that add data");
         }
-        if room != was {
-            (self.on_event)(DiskEvent::Room(room));
-        }
-        self.measure_at = (room != Room::Ample).then(|| Instant::now() + MEASURE_EVERY);
+        (self.on_event)(DiskEvent::Measured(space));
+        self.measure_at.take_if(|_| space.free_bytes / 2 >= space.reserve_bytes());
     }
 }
 

@@ -129,9 +129,10 @@ impl Sim {
 
     /// Tells the node's process how full its disk is.
     pub fn set_room(&mut self, id: NodeId, room: roost_core::storage::Room) {
+        let space = roost_core::storage::DiskSpace::with_room(room);
         self.deliver(
             id,
-            roost_core::io::Input::Disk(roost_core::storage::DiskEvent::Room(room)).into(),
+            roost_core::io::Input::Disk(roost_core::storage::DiskEvent::Measured(space)).into(),
         );
     }
 

@@ -7,13 +7,16 @@ use roost_types::codec;
 
 use super::checkpoint::Summary;
 use super::wal::Wal;
-use super::{Checkpoint, LogSegment, OpenReads, ReadTask, RecordSeq, StoreView};
+use super::{
+    Checkpoint, DiskSpace, LogSegment, OpenReads, OwedBytes, ReadTask, RecordSeq, StoreView,
+};
 
 /// What a node finds on its disk at start. All of it must be durable.
 pub struct Disk {
     pub store: StoreView,
     /// Of this view of the store and all later ones.
     pub reads: Arc<OpenReads>,
+    pub owed: OwedBytes,
     /// By their numbers.
     pub segments: Vec<LogSegment>,
     /// About how much log, or memory for changed rows, makes a checkpoint due.
@@ -68,17 +71,5 @@ pub enum DiskEvent {
     /// The same rows as in the last view, in a form that is smaller or faster to read. No task asks for this.
     Merged(StoreView),
     /// No task asks for this either.
-    Room(Room),
-}
-
-/// How much of the disk is free. A full one could not even take the checkpoint that frees a deletion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Room {
-    Ample,
-    /// What is left is for deletions, and for work that has begun.
-    Short,
-    /// Nor is there any for a large copy of a shard.
-    Last,
-    /// More entries could fill it, so the node takes them only where a shard needs it to commit.
-    Exhausted,
+    Measured(DiskSpace),
 }

@@ -34,6 +34,7 @@ mod reading;
 mod reads;
 mod rebuilt;
 mod repeats;
+mod room;
 mod schedule;
 mod segment;
 mod shard_rows;
@@ -66,7 +67,7 @@ use serde::{Deserialize, Serialize};
 use self::checkpoint::Summary;
 pub use self::checkpoint::{Change, Checkpoint};
 pub use self::cow_map::{CowMap, RowRef};
-pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask, Room};
+pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask};
 use self::generation::Generation;
 pub use self::headway::Headway;
 pub use self::kept_log::KEPT_LOG;
@@ -78,6 +79,7 @@ pub use self::proofs::{ProvedRows, RowsProof};
 pub use self::reading::{PendingRead, ReadTask};
 pub use self::reads::OpenReads;
 pub use self::rebuilt::RebuiltShard;
+pub use self::room::{DiskSpace, OwedBytes, Room};
 pub use self::segment::LogSegment;
 use self::shard_rows::{AppliedNews, ShardRows};
 pub use self::staging::OpenRows;
@@ -182,13 +184,13 @@ impl Storage {
 
     pub fn on_disk(&self, now: Instant, event: DiskEvent) {
         match event {
-            DiskEvent::Synced => self.0.log.change(|log| log.wal.on_synced(now)),
+            DiskEvent::Synced => self.0.log.change(|log| log.on_synced(now)),
             DiskEvent::Checkpointed(store) => {
                 self.0.log.change(|log| log.on_checkpointed());
                 self.replace_store(&store, |view| view.previous.take());
             }
             DiskEvent::Read => {}
-            DiskEvent::Room(room) => self.0.log.change(|log| log.on_room(room)),
+            DiskEvent::Measured(space) => self.0.log.change(|log| log.on_measured(space)),
             DiskEvent::Merged(store) => self.replace_store(&store, |_| None),
         }
     }
@@ -210,6 +212,16 @@ impl Storage {
 
     pub fn room(&self) -> Room {
         self.0.log.room()
+    }
+
+    /// Whether so many more bytes would fit in the log, and then in a checkpoint.
+    pub fn can_log(&self, bytes: u64) -> bool {
+        self.room() == Room::Ample || bytes <= self.0.log.read().account.loggable_bytes()
+    }
+
+    /// Whether the next checkpoint may keep so much of the log for a continuous backup.
+    pub fn reserve_for_backlog(&self, bytes: u64) -> bool {
+        self.0.log.change(|log| log.account.reserve_for_backlog(bytes))
     }
 
     /// Pieces of a copy can come faster than checkpoints take them, and can be more than the disk holds.

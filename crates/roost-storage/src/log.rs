@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use roost_types::time::Instant;
 use serde::Serialize;
 
+use super::room::RoomAccount;
 use super::schedule::Schedule;
 use super::wal::{LogStart, Records, Wal};
-use super::{Damage, Disk, DiskTask, Headway, OpenReads, RecordSeq, Room};
+use super::{Damage, Disk, DiskSpace, DiskTask, Headway, OpenReads, RecordSeq, Room};
 
 /// The log for many threads. What they ask for in each turn is kept outside the lock too.
 pub(super) struct SharedLog {
@@ -37,6 +38,7 @@ impl SharedLog {
     pub fn change<T>(&self, change: impl FnOnce(&mut NodeLog) -> T) -> T {
         let mut log = self.log.lock();
         let result = change(&mut log);
+        log.review_room();
         self.synced.store(log.wal.synced().0, Release);
         self.room.store(log.room as u8, Relaxed);
         self.is_behind.store(log.is_behind(), Relaxed);
@@ -67,6 +69,7 @@ pub(super) struct NodeLog {
     reads: Arc<OpenReads>,
     /// Since when a read of the store has been seen to be open.
     pub reading_since: Option<Instant>,
+    pub account: RoomAccount,
     room: Room,
     /// What has been installed since the disk came to its last room.
     copied_into_last_bytes: usize,
@@ -94,6 +97,7 @@ impl NodeLog {
             headway: Headway::default(),
             reads: disk.reads.clone(),
             reading_since: None,
+            account: RoomAccount::new(disk.owed.clone()),
             room: Room::Ample,
             copied_into_last_bytes: 0,
             garbage: Vec::new(),
@@ -105,6 +109,7 @@ impl NodeLog {
     pub fn add(&mut self, record: &impl Serialize, wanted: Instant) -> RecordSeq {
         let (seq, bytes) = self.wal.log(record, wanted);
         self.schedule.log_bytes += bytes;
+        self.account.on_logged(bytes);
         seq
     }
 
@@ -119,11 +124,27 @@ impl NodeLog {
         if !self.garbage.is_empty() {
             self.tasks.push(DiskTask::Discard(Box::new(std::mem::take(&mut self.garbage))));
         }
-        self.tasks.extend(self.wal.next_append(now).map(DiskTask::Append));
+        if let Some(append) = self.wal.next_append(now) {
+            self.account.on_sync_begun();
+            self.tasks.push(DiskTask::Append(append));
+        }
     }
 
-    pub fn on_room(&mut self, room: Room) {
-        (self.room, self.copied_into_last_bytes) = (room, 0);
+    pub fn on_synced(&mut self, now: Instant) {
+        self.wal.on_synced(now);
+        self.account.on_synced();
+    }
+
+    pub fn on_measured(&mut self, space: DiskSpace) {
+        self.account.on_measured(space);
+    }
+
+    fn review_room(&mut self) {
+        self.account.settle(self.schedule.bytes());
+        self.room = self.account.room();
+        if matches!(self.room, Room::Ample | Room::Short) {
+            self.copied_into_last_bytes = 0;
+        }
     }
 
     pub fn on_copied(&mut self, bytes: usize) {
@@ -165,6 +186,8 @@ impl NodeLog {
         assert!(self.checkpointing.is_none(), "only one checkpoint may be in flight");
         let start = self.wal.cut();
         self.checkpointing = Some((start.after, now));
+        self.account.settle(self.schedule.bytes());
+        self.account.on_checkpoint_begun();
         self.schedule = Schedule::new(self.checkpoint_bytes, random);
         start
     }
@@ -172,5 +195,6 @@ impl NodeLog {
     pub fn on_checkpointed(&mut self) {
         let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
         self.wal.on_checkpointed(covered);
+        self.account.on_checkpointed();
     }
 }

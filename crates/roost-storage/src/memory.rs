@@ -41,6 +41,7 @@ impl MemoryDisk {
         Disk {
             store: self.store.clone(),
             reads: Default::default(),
+            owed: Default::default(),
             segments: self.segments.iter().cloned().map(Into::into).collect(),
             checkpoint_bytes: Self::CHECKPOINT_BYTES,
         }

@@ -71,7 +71,7 @@ impl Schedule {
         self.bytes() > OUTRUN_BY * checkpoint_bytes
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.log_bytes.max(self.memory_bytes)
     }
 }

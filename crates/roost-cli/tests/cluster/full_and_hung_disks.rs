@@ -1,9 +1,11 @@
 //! Disks that fill up, or hang.
 
 use std::fs;
+use std::ops::Range;
 use std::process::Command;
 
 use roost_client::Method;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, call, put, until};
@@ -47,6 +49,16 @@ async fn growth_is_refused_while_there_is_still_room_to_delete() {
 /// The shard goes on, since four members have room.
 #[tokio::test]
 async fn a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
+    append_beside_a_smaller_disk(&[]).await;
+}
+
+/// What waited for it then comes all at once.
+#[tokio::test]
+async fn nor_does_one_that_is_paused_as_its_room_runs_out() {
+    append_beside_a_smaller_disk(&[8..16, 24..40, 48..64, 72..96]).await;
+}
+
+async fn append_beside_a_smaller_disk(pauses: &[Range<u32>]) {
     let mut cluster = Cluster::empty();
     cluster.init().await;
     cluster.start(&NYC[..4]);
@@ -56,7 +68,9 @@ async fn a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
     cluster.until_healthy(&NYC).await;
 
     let (client, entry) = (cluster.client("nyc1-0"), json!({"value": "x".repeat(500_000)}));
-    for _ in 0..200 {
+    for append in 0..200 {
+        let is_paused = pauses.iter().any(|it| it.contains(&append));
+        cluster.signal(NYC[4], if is_paused { Signal::STOP } else { Signal::CONT });
         call(&client, "log", "large@nyc1", "append", entry.clone()).await;
         let has_stopped = cluster.log(NYC[4]).contains("No space left on device");
         assert!(!has_stopped, "it has stopped");

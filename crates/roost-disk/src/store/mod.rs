@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fastrand::Rng;
-use roost_core::storage::{Change, Disk, Headway, OpenReads, Span, StoreView};
+use roost_core::storage::{Change, Disk, Headway, OpenReads, OwedBytes, Span, StoreView};
 
 use self::manifest::Manifest;
 use self::policy::{MAX_RUNS, Room};
@@ -36,7 +36,7 @@ use self::run::Run;
 use self::table::Tables;
 use self::view::View;
 use super::folder::sync_folder;
-use super::space::DiskSpace;
+use super::space::space_of;
 
 type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 
@@ -65,6 +65,7 @@ pub struct Store {
     pub helpers: usize,
     /// Hears of each small step of its work.
     pub headway: Headway,
+    pub owed: OwedBytes,
     folder: PathBuf,
     tables: Tables,
     /// As the manifest lists them: newest first, none empty, and the last not draining.
@@ -108,6 +109,7 @@ impl Store {
         Ok(Self {
             helpers: 0,
             headway: Headway::default(),
+            owed: OwedBytes::default(),
             folder: folder.to_owned(),
             runs: manifest.into_runs(&tables)?.into(),
             tables,
@@ -239,7 +241,7 @@ impl Store {
         if let Some(capacity) = self.capacity {
             return Ok(capacity.saturating_sub(self.tables.file_bytes()));
         }
-        Ok(DiskSpace::of(&self.folder)?.free_bytes)
+        Ok(space_of(&self.folder)?.free_bytes.saturating_sub(self.owed.get()))
     }
 }
 

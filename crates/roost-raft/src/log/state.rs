@@ -22,8 +22,8 @@ use super::attester::{AttestedStops, StopReceipts};
 /// at a power cut would need a whole copy.
 const SAVED_TAIL_BYTES: u64 = 256 << 10;
 
-/// Or up to this much, if that is all that a continuous backup has yet to ship. The member may be the
-/// next to lead.
+/// Or up to this much, if that is all that a continuous backup has yet to ship and the disk has room.
+/// The member may be the next to lead.
 const SAVED_FOR_BACKUP_BYTES: u64 = 16 << 20;
 
 /// A trim is logged once it has freed this part of a backlog.
@@ -175,7 +175,8 @@ impl PersistentState {
     pub fn save(&self, storage: &Storage) -> SavedState {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit);
         let kept = self.kept_for_backup(storage, SAVED_FOR_BACKUP_BYTES);
-        let from = kept.map_or(from, |kept| kept.min(from));
+        let has_room = |kept| storage.reserve_for_backlog(self.log.bytes_between(kept, from));
+        let from = kept.filter(|&kept| kept < from && has_room(kept)).unwrap_or(from);
         let holding = match (self.holding, self.cursor.clone()) {
             (Holding::Blank, _) => SavedHolding::Blank,
             (Holding::Partial, None) => SavedHolding::Partial,

@@ -129,6 +129,10 @@ impl Follower {
             let reject = AppendReject { prev: prev.index, hint, sent: from.sent };
             return member.send(host, from.node, Rpc::AppendReject(reject));
         }
+        // The leader hears of the lack of room a round trip late, and may need this member to commit.
+        if !host.storage.can_log(entries.iter().map(LogEntry::bytes).sum()) {
+            return self.owe_ack();
+        }
         let end = LogIndex(prev.index.0 + entries.len() as u64);
         if end <= state.durable() {
             self.owe_ack(); // The leader would not ask if it had our last one.

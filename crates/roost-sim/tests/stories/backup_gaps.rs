@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use roost_backup::Moment;
 use roost_core::ids::NodeId;
+use roost_core::storage::Room;
 use roost_sim::{ContinuousBackup, Seed, Sim, metros, ms, object_key, secs};
 
 use crate::continuous_backups::{backed_up_cluster, put, ship_for, value_at};
@@ -87,6 +88,27 @@ fn rolling_reboot_leaves_a_gap(rest: Duration) -> bool {
 fn a_rolling_reboot_leaves_no_gap() {
     assert!(!rolling_reboot_leaves_a_gap(secs(20)));
     assert!(!rolling_reboot_leaves_a_gap(secs(0)));
+}
+
+/// The store is away for a megabyte of writes, a checkpoint and a restart of every node.
+fn outage_leaves_a_gap(room: Room) -> bool {
+    let mut bed = Bed::new(5);
+    bed.backup.is_store_away = true;
+    (0..10).for_each(|_| put(&mut bed.sim, format_args!("{:?}", "x".repeat(100_000))));
+    bed.sim.run_for(secs(1));
+    put(&mut bed.sim, 2);
+    bed.sim.nodes().for_each(|id| bed.sim.set_room(id, room));
+    bed.ship_for(secs(60));
+    bed.sim.nodes().for_each(|id| bed.sim.kill(id));
+    bed.sim.nodes().for_each(|id| bed.sim.start(id));
+    bed.sim.wait_until_healthy();
+    bed.backup.is_store_away = false;
+    bed.has_gap()
+}
+
+#[test]
+fn a_checkpoint_keeps_a_backlog_only_in_room_that_no_write_needs() {
+    assert_eq!([Room::Ample, Room::Short].map(outage_leaves_a_gap), [false, true]);
 }
 
 /// The old site is removed `rest` after the new one has become a member.
