@@ -1,6 +1,7 @@
 //! Founds and runs a cluster of five sites.
 
 use std::fs::{self, File};
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -54,7 +55,8 @@ impl Cluster {
                 threads: Threads {
                     client: Some([2, 0, 1][n % 3]),
                     shard: Some([2, 1, 0][n % 3]),
-                    ..Threads::default()
+                    // Enough for every kind of thread, and other tests' nodes share the machine.
+                    cores: NonZero::new(Threads::default().cores().min(8)),
                 },
                 ..Settings::new(&node.name, address(2 * n), address(2 * n + 1))
             })

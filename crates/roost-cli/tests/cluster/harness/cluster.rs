@@ -320,8 +320,11 @@ impl Cluster {
     pub fn start(&mut self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
             let folder = self.dir().join(name);
+            // Eight are enough for every kind of thread, and other tests' nodes share the machine.
+            let cores = std::thread::available_parallelism().unwrap().get().min(8).to_string();
             let plain =
-                [&self.binary, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
+                [&self.binary, "node", "--cores", &cores, "--dir", folder.to_str().unwrap()];
+            let plain = plain.map(String::from).into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
             self.start_as(name, Command::new(self.binary.clone()).args(&command[1..]));
         }

@@ -38,6 +38,7 @@ pub struct Lender {
     /// Half the square of each round's seconds, summed since the last review. Divided by the time since
     /// then, it is the mean wait.
     waits: f64,
+    reviews: u64,
 }
 
 /// The thread locks it for each round.
@@ -64,6 +65,7 @@ impl Lender {
             meter: BusyMeter::default(),
             round_began: clock::instant(),
             waits: 0.0,
+            reviews: 0,
         })
     }
 
@@ -88,8 +90,9 @@ impl Lender {
         let is_slow = wait >= LONGEST_WAIT.as_secs_f64() && driver >= LEAST_BUSY;
         // A thread that has lost its core in mid-round must not hold the driver up.
         let Some(mut loan) = self.loan.try_lock() else { return };
-        // No test can count on filling a driver, so in their builds the links also move at random.
-        let is_drill = cfg!(debug_assertions) && fastrand::u8(..8) == 0;
+        // No test can count on filling a driver, so in their builds the links also move by turns.
+        self.reviews += 1;
+        let is_drill = cfg!(debug_assertions) && self.reviews.is_multiple_of(8);
         if links.is_some() && (is_slow || is_drill) {
             *loan = Loan { links: links.take(), ..Loan::default() };
             self.port.wake();
