@@ -39,8 +39,10 @@ pub enum Doubt {
     UnreadErasures,
     /// A restored app has effects and no `after_restore`, or `roost each` may call some objects again
     Repeats,
-    /// A restored tenant lacks some of its file
+    /// A restored or exported tenant lacks some of its file
     UnfinishedImport,
+    /// An `after_restore` that an earlier `roost resume` began is still at work
+    UnfinishedHook,
     /// A file has work that a block has kept, and not the block
     BlockedWork,
     /// An import would delete objects that have schedules, and data or work

@@ -71,6 +71,21 @@ impl ClusterConfig {
             .any(|it| matches!(stage_in(it, tenant), Some(Some(Restored::Reconciling { .. }))))
     }
 
+    /// The shut tenants that lacked some of their file at any time since there were that many changes.
+    pub fn unfinished_since(&self, changes: usize) -> Vec<&String> {
+        let has_ended = |file: FileId| {
+            let end = ConfigChange::EndImport { file, outcome: ImportOutcome::AllIn };
+            self.changes_after(changes).contains(&end)
+        };
+        let is_unfinished = |tenant: &&String| {
+            matches!(self.restore_of(tenant), Some(Restore::Empty | Restore::Filling(_)))
+                || self.changes_after(0).iter().any(|change| {
+                    matches!(change, ConfigChange::BeginImport(it) if it.tenants.contains(*tenant) && has_ended(it.id))
+                }) && self.has_ever_shut(tenant)
+        };
+        self.tenants.keys().filter(is_unfinished).collect()
+    }
+
     pub fn has_ever_shut(&self, tenant: &str) -> bool {
         self.changes_after(0).iter().any(|it| stage_in(it, tenant).is_some())
     }

@@ -32,7 +32,9 @@ pub const OWN_CLASSES: [(&str, &str); 7] = [
 pub struct TenantSetup {
     pub quota: Quota,
     pub uses_compiled_in: Option<bool>,
-    pub has_release: bool,
+    /// The ids of its releases.
+    pub live: Option<String>,
+    pub trial: Option<String>,
     pub has_backup: bool,
     /// Its own. The operator's belong to a cluster.
     pub token_keys: Vec<TokenKey>,
@@ -50,6 +52,8 @@ pub struct TenantSetup {
 #[derive(Debug, PartialEq)]
 pub enum Missing {
     Release,
+    /// By its id. The release that was live beside it still is.
+    Trial(String),
     Backup,
     /// By its id, or a key set by its URL.
     Key(String),
@@ -94,10 +98,11 @@ impl ClusterConfig {
             live,
             // As `may_use_compiled_in` reads it. The import takes the classes' names anew.
             names: _,
-            // The import brings these. It ends a trial, and keeps the spans that this gave.
+            // The import ends it, and keeps the spans that it gave.
+            trial,
+            // The import brings these.
             shapes: _,
             past_spans: _,
-            trial: _,
             // These are history.
             deploy: _,
             earlier: _,
@@ -118,7 +123,8 @@ impl ClusterConfig {
         TenantSetup {
             quota: self.quota_of(tenant),
             uses_compiled_in: Some(self.may_use_compiled_in(tenant)),
-            has_release: live.is_some(),
+            live: live.map(|it| it.id()),
+            trial: trial.map(|it| it.bundle.id()),
             has_backup: self.backup().plan.is_some(),
             token_keys: own_keys.cloned().collect(),
             key_sets: key_sets.iter().filter(|it| it.tenant == tenant).cloned().collect(),
@@ -137,7 +143,8 @@ impl TenantSetup {
         let Self {
             quota: Quota { requests_per_second, cpu_percent },
             uses_compiled_in,
-            has_release,
+            live,
+            trial,
             has_backup,
             token_keys,
             key_sets,
@@ -148,7 +155,8 @@ impl TenantSetup {
             tokens_void_before: _,
         } = self;
         let mut missing = Vec::new();
-        missing.extend((*has_release && !now.has_release).then_some(Missing::Release));
+        missing.extend((live.is_some() && now.live.is_none()).then_some(Missing::Release));
+        missing.extend(trial.clone().filter(|_| *live == now.live).map(Missing::Trial));
         missing.extend((*has_backup && !now.has_backup).then_some(Missing::Backup));
         let keys = token_keys.iter().filter(|key| !now.token_keys.iter().any(|it| it.id == key.id));
         let is_same = |a: &KeySet, b: &KeySet| a.url == b.url && a.audience == b.audience;

@@ -30,6 +30,8 @@ pub struct Cut {
     pub time: Timestamp,
     /// Just before the cut, by this machine's clock.
     pub asked_at: Timestamp,
+    /// How many changes the configuration had then.
+    pub changes_before: usize,
 }
 
 impl Cut {
@@ -53,7 +55,9 @@ impl Cut {
             let highest = statuses.iter().map(|status| status.epoch).max().unwrap_or_default();
             // Two exports that begin at once must not share a cut, or one would release the other's.
             let epoch = Epoch(highest.0 + 1 + u64::from(u32::from_le_bytes(random_bytes()?)));
-            let mut cut = Self { shards, epoch, time, asked_at: crate::accept_time::own_clock() };
+            let (asked_at, changes_before) =
+                (crate::accept_time::own_clock(), shards.remote.config.change_count());
+            let mut cut = Self { shards, epoch, time, asked_at, changes_before };
             let releases = releases_in(&cut.shards.remote.config, tenant);
             let mut made = cut.make(target, tries).await;
             tries += 1;

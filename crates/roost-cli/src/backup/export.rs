@@ -141,7 +141,7 @@ async fn export(
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
-        written = write(&cut, filter, erased, progress, sink) => written,
+        written = write(&cut, filter, erased, progress, sink, doubts) => written,
         () = cut.keep() => unreachable!("it is kept until it has been read"),
         () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
     };
@@ -157,6 +157,7 @@ async fn write(
     erased: &ErasedIds,
     progress: Progress,
     sink: Sink,
+    doubts: &Doubts,
 ) -> Result<()> {
     let missing = &cut.shards.missing;
     let only_tenant = filter.tenant.clone();
@@ -168,8 +169,9 @@ async fn write(
         own.extend(Reading::begin(cut, erased, filter).await?.all_in_memory().await?);
     }
     let folders = Some(surroundings::ask_folders(remote).await);
-    let surroundings =
+    let mut surroundings =
         Surroundings::of_cut(&remote.config, &filter, (own, &missing.shards), folders);
+    surroundings.doubt_imports(&remote.config, cut.changes_before, doubts);
     let reading = Reading::begin(cut, erased, filter.clone()).await?;
     let moved_there = reading.export.borrow().copied_to_missing().map(Into::into).collect();
     let partial = Partial { missing: missing.clone(), only_tenant, moved_there };
@@ -185,16 +187,18 @@ async fn write(
         while reading.export.borrow_mut().next_round() {
             reading.round(Some(&output)).await?;
         }
-        let doubts = reading.remainder(&output).await?;
+        let to_check = reading.remainder(&output).await?;
+        // Only now, so that an object that is partly imported fails the export by name.
+        doubts.settle()?;
         output.end().await;
-        Ok(doubts)
+        Ok(to_check)
     };
-    let (doubts, (objects, progress)) = tokio::select! {
+    let (to_check, (objects, progress)) = tokio::select! {
         ended = async { tokio::try_join!(read, written) } => ended?,
         stall = output.stall() => return Err(stall),
     };
     progress.finish(&format!("Exported {objects} objects as of {began}"));
-    print_what_is_missing(missing, &doubts);
+    print_what_is_missing(missing, &to_check);
     Ok(())
 }
 

@@ -108,6 +108,11 @@ pub async fn write(
     }
     let own = (std::mem::take(&mut cut.ahead), &missing.shards);
     header.surroundings = Surroundings::of_cut(&config, &filter, own, None);
+    if config.has_had_restore() {
+        let changes = config_of(&reader.charter_before(at).await?)?.change_count();
+        header.surroundings.doubt_imports(&config, changes, doubts);
+        doubts.settle()?;
+    }
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
     header.apps = super::apps::gather(&config, &filter, !missing.is_empty(), release).await?;
 

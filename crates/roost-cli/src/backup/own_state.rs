@@ -17,13 +17,15 @@ pub struct Needs {
     pub setup: TenantSetup,
     /// What the export could not read.
     pub unknown: Vec<String>,
+    /// It was exported before an import into it had ended.
+    pub is_unfinished: bool,
 }
 
 impl Needs {
     /// For a file that says nothing, or an import that has not come so far.
     pub fn unknown() -> Self {
         let all = "blocks, settings, keys, secrets, backup and places of `roost each`";
-        Self { setup: TenantSetup::default(), unknown: vec![all.into()] }
+        Self { unknown: vec![all.into()], ..Self::default() }
     }
 
     /// Of its bookmark, which is in Roost's own tenant.
@@ -57,6 +59,18 @@ impl OwnState {
     pub async fn set_needs(&self, tenant: &str, needs: &Needs) -> Result<()> {
         let text = serde_json::to_string(needs)?;
         self.set_bookmark(SYSTEM_TENANT, &Needs::name_for(tenant), &text).await
+    }
+
+    /// The objects on which `roost resume` has called the tenant's `after_restore`.
+    pub async fn hook_objects(&self, tenant: &str) -> Result<Vec<Name>> {
+        let Bookmark { number, text } =
+            self.bookmark(SYSTEM_TENANT, &format!("hooks.{tenant}"), None).await?;
+        Ok(if number > 0 { serde_json::from_str(&text)? } else { Vec::new() })
+    }
+
+    pub async fn set_hook_objects(&self, tenant: &str, all: &[Name]) -> Result<()> {
+        self.set_bookmark(SYSTEM_TENANT, &format!("hooks.{tenant}"), &serde_json::to_string(all)?)
+            .await
     }
 
     pub async fn set_bookmark(&self, tenant: &str, name: &str, text: &str) -> Result<()> {

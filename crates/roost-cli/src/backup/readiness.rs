@@ -38,9 +38,17 @@ pub async fn doubt_setup(
     remote: &Remote,
     own: &OwnState,
     tenant: &str,
+    accepts_repeats: bool,
     doubts: &Doubts,
 ) -> Result<()> {
-    let Needs { setup, unknown } = own.needs(tenant).await?.unwrap_or_else(Needs::unknown);
+    let Needs { setup, unknown, is_unfinished } =
+        own.needs(tenant).await?.unwrap_or_else(Needs::unknown);
+    if is_unfinished {
+        let reason = format!(
+            "`{tenant}` was exported in the middle of an import, and may lack any of its objects"
+        );
+        doubts.raise(Doubt::UnfinishedImport, reason);
+    }
     for what in unknown {
         let reason = format!(
             "the import did not say what `{tenant}` had of {what}. Set those again yourself"
@@ -64,6 +72,12 @@ pub async fn doubt_setup(
             let (doubt, what, command) = match missing {
                 Missing::Release => {
                     (Doubt::NoRelease, "a release".into(), format!("deploy --tenant {tenant}"))
+                }
+                Missing::Trial(_) if accepts_repeats => continue,
+                Missing::Trial(id) => {
+                    let what =
+                        format!("the release {id} on trial, whose effects only it may reconcile");
+                    (Doubt::Repeats, what, format!("deploy --tenant {tenant}"))
                 }
                 Missing::Backup => {
                     (Doubt::NoBackup, "a continuous backup".into(), "backup start NEW-STORE".into())

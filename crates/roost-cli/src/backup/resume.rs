@@ -8,7 +8,9 @@ use roost_backup::Moment;
 use roost_client::{Client, Method, Target};
 use roost_config::{ConfigChange, ImportOutcome, Restore};
 use roost_core::cluster::{MapChange, Restored};
+use roost_core::owner::Inspection;
 use roost_core::time::Timestamp;
+use roost_node::admin::backup::{PutBackOrder, PutBackRequest};
 use roost_node::admin::reconciling::{Hook, HookCall, Plan};
 use roost_node::control::catalog::Name;
 use serde::Serialize;
@@ -68,7 +70,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     doubts.settle()?;
     for (tenant, opening) in tenants.iter().zip(openings) {
         if let Some(opening) = opening {
-            open(&mut remote, &own, tenant, opening, &args).await?;
+            open(&mut remote, &own, tenant, opening, &args, doubts).await?;
         }
         output::print(&format_args!("The tenant `{tenant}` is open.\n"))?;
     }
@@ -116,7 +118,7 @@ async fn prepare(
         _ => Vec::new(),
     };
     readiness::doubt_import(tenant, &restore, &leftovers, doubts);
-    readiness::doubt_setup(remote, own, tenant, doubts).await?;
+    readiness::doubt_setup(remote, own, tenant, args.accept_repeats, doubts).await?;
     for name in args.args.keys() {
         let is_taken = plan.hooks.iter().any(|hook| hook.arguments.contains(name));
         ensure!(is_taken, "no `after_restore` of `{tenant}` has the argument {name:?}");
@@ -139,6 +141,7 @@ async fn open(
     tenant: &str,
     Opening { since, hooks, leftovers, restore }: Opening,
     args: &Args,
+    doubts: &Doubts,
 ) -> Result<()> {
     ensure!(
         remote.config.restore_of(tenant) == Some(restore),
@@ -154,15 +157,52 @@ async fn open(
         remote.propose(ConfigChange::EndImport { file: file.id, outcome }).await?;
     }
     if remote.config.map.is_shut(tenant) {
+        own.set_hook_objects(tenant, &[]).await?;
         set_stage(remote, tenant, Some(Restored::Reconciling { since })).await?;
     }
-    let client = remote.client()?;
+    let (client, mut returned) = (remote.client()?, Vec::new());
+    let stays_shut =
+        || format!("`{tenant}` runs its effects, but stays shut until `roost resume` succeeds");
     for hook in hooks {
-        reconcile(&client, tenant, hook, since, &args.args).await.with_context(|| {
-            format!("`{tenant}` runs its effects, but stays shut until `roost resume` succeeds")
-        })?;
+        // Each run has an object of its own, so that no state from an earlier one can pass for this one's.
+        let id = format!("restore-{:016x}", u64::from_le_bytes(random_bytes()?));
+        let object = Name { tenant: tenant.into(), class: hook.class.clone(), id };
+        let all = [own.hook_objects(tenant).await?, vec![object.clone()]].concat();
+        own.set_hook_objects(tenant, &all).await?;
+        reconcile(&client, &object, hook, since, &args.args).await.with_context(stays_shut)?;
+        returned.push(object);
     }
+    for object in own.hook_objects(tenant).await?.iter().filter(|it| !returned.contains(it)) {
+        wait_until_idle(&client, object, doubts).await?;
+    }
+    doubts.settle().with_context(stays_shut)?;
     set_stage(remote, tenant, None).await
+}
+
+/// In an open tenant, what an earlier run began could undo new requests too.
+async fn wait_until_idle(client: &Client, object: &Name, doubts: &Doubts) -> Result<()> {
+    let request =
+        PutBackRequest { name: object.clone(), birth_site: None, order: PutBackOrder::Inspect };
+    let is_idle = async || {
+        let found: Inspection = ask(client, "/v1/admin/put-back", &request).await?;
+        anyhow::Ok(found.has_work == Some(false) && found.timers.is_empty())
+    };
+    let (began, shown) = (Instant::now(), printable(&object.to_string()));
+    if !is_idle().await? {
+        eprintln!("Waiting for {shown}, which an earlier run began.");
+    }
+    while !is_idle().await? {
+        if began.elapsed() > PATIENCE {
+            let reason = format!(
+                "{shown} still has work from an earlier `after_restore`, which would run in the open tenant. \
+                 `roost inspect` shows it. Let it end, or retry or discard it with `roost failed`"
+            );
+            doubts.raise(Doubt::UnfinishedHook, reason);
+            break;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    Ok(())
 }
 
 /// The operator's word is about one old cluster, and arguments are for one tenant's app.
@@ -189,20 +229,18 @@ pub async fn set_stage(remote: &mut Remote, tenant: &str, stage: Option<Restored
     remote.propose(ConfigChange::Map(MapChange::Restore { tenant: tenant.into(), stage })).await
 }
 
-/// Each run has an object of its own, so that no state from an earlier one can pass for this one's.
 async fn reconcile(
     client: &Client,
-    tenant: &str,
-    Hook { class, method, arguments }: Hook,
+    object: &Name,
+    Hook { method, arguments, .. }: Hook,
     since: Timestamp,
     more: &Map<String, Value>,
 ) -> Result<()> {
-    let id = format!("restore-{:016x}", u64::from_le_bytes(random_bytes()?));
-    let shown = printable(&format!("{class}/{id}/{method}"));
+    let shown = printable(&format!("{}/{}/{method}", object.class, object.id));
     let mut args = more.clone();
     args.insert("since".into(), since.0.into());
     args.retain(|name, _| arguments.contains(name));
-    let call = HookCall { object: Name { tenant: tenant.into(), class, id }, method, args };
+    let call = HookCall { object: object.clone(), method, args };
     eprintln!("Waiting for {shown}.");
     loop {
         let answer = ask(client, "/v1/admin/reconciling/call", &call).await;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::continuous::get::data_in;
 use super::own_state::{Needs, OwnState};
-use crate::doubts::Doubts;
+use crate::doubts::{Doubt, Doubts};
 use crate::remote::{KnownBlocks, Remote};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +74,11 @@ impl Surroundings {
             let setup = config.setup_of(&tenant, &folders.settings, secrets);
             // It may not have been given those yet.
             let earlier = map.restored(&tenant).and_then(|_| own.note(&Needs::name_for(&tenant)));
-            let needs = earlier.unwrap_or_else(|| Needs { setup, unknown: unknown.clone() });
+            let needs = earlier.unwrap_or_else(|| Needs {
+                setup,
+                unknown: unknown.clone(),
+                is_unfinished: false,
+            });
             this.needs.insert(tenant.clone(), needs);
 
             let mut places = own.bookmarks.remove(&tenant).unwrap_or_default();
@@ -83,6 +87,19 @@ impl Surroundings {
             this.places.extend((!places.is_empty()).then_some((tenant, places)));
         }
         this
+    }
+
+    /// For a cut that was made after that many changes of `config`. It may have only some of an import.
+    pub fn doubt_imports(&mut self, config: &ClusterConfig, changes: usize, doubts: &Doubts) {
+        for tenant in config.unfinished_since(changes) {
+            if let Some(needs) = self.needs.get_mut(tenant) {
+                let reason = format!(
+                    "an import into `{tenant}` had not ended, so the file may lack any of its objects"
+                );
+                doubts.raise(Doubt::UnfinishedImport, reason);
+                needs.is_unfinished = true;
+            }
+        }
     }
 
     /// Takes the secrets' names and the places that a partial export may have lost from an earlier one.

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::backup::sealed;
 use crate::harness::{Cluster, NYC, call, get, put, read, until};
 use crate::restore_outcomes::export;
+use crate::unfinished_imports::begin_import;
 
 fn header_of(file: &str) -> Value {
     serde_json::from_str(std::fs::read_to_string(file).unwrap().lines().next().unwrap()).unwrap()
@@ -181,4 +182,18 @@ async fn a_file_from_clocks_that_were_ahead_never_gives_the_time_of_the_import_a
         new.status().await["restored"]["default"]["since"].as_u64() < Some(millis_of(&true_time))
     );
     new.roost(&["resume", "--since", true_time.as_str().unwrap()]).await.ok();
+}
+
+#[tokio::test]
+async fn an_export_in_the_middle_of_an_import_does_not_pass_for_whole() {
+    let (old, middle, new) =
+        tokio::join!(Cluster::production(), Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", "sold").await;
+    begin_import(&middle.admin("nyc1-0").await, &export(&old, "first").await).await;
+    let file = middle.dir().join("second").display().to_string();
+    assert!(middle.roost(&["export", &file]).await.error().contains("unfinished-import"));
+    assert!(!std::path::Path::new(&file).exists());
+    middle.roost(&["export", &file, "--accept", "unfinished-import"]).await.ok();
+    new.roost(&["import", &file]).await.ok();
+    assert!(new.roost(&["resume"]).await.error().contains("unfinished-import"));
 }

@@ -271,3 +271,40 @@ async fn blocks_and_retired_arguments_come_back_and_resume_names_what_does_not()
     assert_eq!(ask(&new).await, "sent");
     assert!(ask(&copy).await.contains("no outside service"));
 }
+
+/// Its first run is refused once it has set a timer that wipes the hall.
+const HALL_WITH_SLOW_HOOK: &str = r#"
+    import { app, cell, read, Refusal, t, write } from "roost-sdk";
+    class Hall {
+      isWiped = cell(t.boolean(), false);
+      wipe = write({ allow: "internal" }, () => this.isWiped.set(true));
+      wiped = read({}, () => this.isWiped.get());
+    }
+    class Audit {
+      hasBegun = cell(t.boolean(), false);
+      undo = write({ allow: "internal" }, (_, turn) => void turn.send(Hall, "h").wipe({}));
+      afterRestore = write({ args: { slow: t.optional(t.boolean()) }, returns: t.boolean() }, ({ slow }, turn) => {
+        if (!slow) return true;
+        if (this.hasBegun.get()) throw new Refusal("impatient", "it takes too long");
+        this.hasBegun.set(true);
+        turn.setTimer("undo", Date.now() + 8000, this.undo, {});
+        return false;
+      });
+    }
+    export default app({ classes: { hall: Hall, audit: Audit } });
+"#;
+
+#[tokio::test]
+async fn a_tenant_opens_only_with_the_release_that_ran_and_once_no_earlier_hook_is_at_work() {
+    let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    old.deploy(&HALL_WITH_SLOW_HOOK.replace("afterRestore", "unused"), &[]).await.unwrap();
+    old.deploy(HALL_WITH_SLOW_HOOK, &["--share", "50%"]).await.unwrap();
+    new.run(&["import", &export(&old, "all", &[]).await]).await.unwrap();
+    assert!(new.run(&["resume"]).await.unwrap_err().contains("on trial"));
+
+    new.deploy(HALL_WITH_SLOW_HOOK, &[]).await.unwrap();
+    let refusal = new.run(&["resume", "--args", r#"{"slow": true}"#]).await.unwrap_err();
+    assert!(refusal.contains("too long"), "{refusal}");
+    new.run(&["resume"]).await.unwrap();
+    assert!(new.client.object("hall", "h").read::<bool>("wiped", &()).await.unwrap().result);
+}

@@ -53,11 +53,14 @@ impl Filling {
         let choice = Choice { partial, only_class: partial_header.only_class.clone(), survivors };
 
         let (mut taken, mut has_work) = (0, false);
+        let mut filter = WorkFilter::new(timers == Some(Timers::Then));
         for record in Reader::records_of(&file)? {
-            let record = record?;
+            let mut record = record?;
             if choice.takes(&record) {
                 taken += u64::from(record.page.last);
                 has_work |= record.has_work();
+                // Its asks are left out, so nobody may wait for their answers.
+                record.drop_work(&mut filter);
                 contents.add(record);
             } else if record.page.first && choice.lacks(&record.name) {
                 // It was deleted since, or else it had moved to a missing shard.
@@ -119,5 +122,33 @@ impl Choice {
         let Partial { missing, moved_there, .. } = &self.partial;
         let was_there = record.site.as_ref().is_some_and(|site| missing.sites.contains(site));
         (was_there || moved_there.contains(&record.name)) && self.lacks(&record.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::backup::format::{RecordWriter, Writer};
+    use crate::backup::import::source::open_checked;
+
+    #[test]
+    fn work_that_is_left_out_does_not_count_as_the_files() {
+        let earlier =
+            Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/held-orders-of-0.4.0.jsonl"));
+        let (mut header, file, whole) = open_checked(earlier).unwrap();
+        let sites = Vec::from_iter(Reader::records_of(&file).unwrap().map(|it| it.unwrap().site));
+        let partial = json!({"missing": {"shards": [], "sites": sites}, "only_tenant": null});
+        header.partial = Some(serde_json::from_value(partial).unwrap());
+        let empty = tempfile::tempfile().unwrap();
+        Writer::begin(&empty, &header).unwrap().finish().unwrap();
+
+        let mut contents = Contents::default();
+        Filling::open(earlier, Some(Timers::Now), (&header, &empty), &mut contents).unwrap();
+        assert_eq!(
+            (contents.objects, whole.has_work, contents.has_work),
+            (whole.objects, true, false)
+        );
     }
 }
