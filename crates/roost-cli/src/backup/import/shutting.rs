@@ -77,6 +77,9 @@ pub async fn check_nodes(remote: &Remote, tenants: &Tenants, doubts: &Doubts) ->
     }
     let absent = remote.spread_news().await?;
     require_few(remote, &absent)?;
+    // One that answers and cannot save the news serves no client once a peer has told it.
+    let reports = remote.reports_of(absent).await;
+    let absent = Vec::from_iter(reports.iter().filter(|it| it.1.is_err()).map(|it| it.0));
     let is_down = async |&node: &NodeId| {
         let connecting = TcpStream::connect(remote.config.addresses_of(node).client());
         let connected = tokio::time::timeout(REFUSES_WITHIN, connecting).await;

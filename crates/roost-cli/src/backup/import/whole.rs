@@ -135,10 +135,11 @@ impl Run<'_> {
         let Plan { shut, recorded, clearance, now, floor, .. } = plan;
         let begun = async {
             self.shut(&shut, now).await?;
-            fresh::begin(&mut self.shards.remote, &recorded, &shut, clearance).await
+            fresh::begin(&mut self.shards.remote, &recorded, &shut, clearance).await?;
+            self.bring_apps(&shut, floor).await
         };
         begun.await.context("nothing was imported, but its tenants may be shut until it is")?;
-        let Tally { left_out, waiting } = self.bring(&shut, floor).await.context(STOPPED)?;
+        let Tally { left_out, waiting } = self.bring_objects(&shut).await.context(STOPPED)?;
         let advice =
             format!("{left_out} objects were left out; remove the causes above and run again");
         ensure!(
@@ -173,13 +174,17 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn bring(&mut self, shut: &Tenants, floor: Version) -> Result<Tally> {
-        let (Source { header, contents, .. }, file) = (&self.source, &self.job.file);
-        let remote = &mut self.shards.remote;
+    /// With all else that must be there before the first object.
+    async fn bring_apps(&mut self, shut: &Tenants, floor: Version) -> Result<()> {
+        let (header, remote) = (&self.source.header, &mut self.shards.remote);
         header.surroundings.bring_blocks(remote, shut, self.doubts).await?;
         shapes::admit(remote, header.shapes.clone(), self.options).await?;
         apps::restore(remote, &header.apps, header.time()?, self.options).await?;
-        self.shards.order(Order::RaiseFloor(floor)).await?;
+        self.shards.order(Order::RaiseFloor(floor)).await.map(drop)
+    }
+
+    async fn bring_objects(&mut self, shut: &Tenants) -> Result<Tally> {
+        let (Source { header, contents, .. }, file) = (&self.source, &self.job.file);
         let tally = self.sending().run(contents, self.source.records(file)?).await?;
         let cluster = (&mut self.shards.remote, &self.own);
         header.surroundings.bring_rest(cluster, &(&file.tenants | shut), shut).await?;
