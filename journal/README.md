@@ -247,4 +247,5 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [owner-parts](owner-parts.md) | A shard's leader is split into layered parts, and two conventions become types, at a cost in lines |
 | [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
 | [short-manual](short-manual.md) | What left the manual, and the tuned rules that it used to give |
+| [schedules-and-visits-outlast-data](schedules-and-visits-outlast-data.md) | Each schedule is a sender of its own, and nobody leaves just after a delete; what the owner must know of both |
 | [details/](details) | The mechanism and rare cases that left the manual in its second cut |

@@ -6,6 +6,7 @@ pub mod closing;
 pub mod decimal;
 pub mod failed;
 pub mod fingerprint;
+pub mod hidden;
 pub mod json_parts;
 pub mod json_text;
 pub mod limits;

@@ -292,6 +292,18 @@ pub trait Rows: Send + Sync {
     fn restored_from(&self) -> Option<u64> {
         None
     }
+
+    /// The call of the timer with that name, even if it has failed and waits for its next try.
+    #[doc(hidden)]
+    fn timer(&self, _name: &str) -> Option<Call> {
+        None
+    }
+
+    /// Until then, gateways may have visits that a delete or a put-back has made the object forget.
+    #[doc(hidden)]
+    fn lacks_visits_until(&self) -> Timestamp {
+        Timestamp(0)
+    }
 }
 
 /// What a long migration keeps between two of its steps. Dropping it gives the migration up.
@@ -416,6 +428,8 @@ pub struct Changes {
     pub answered_by: Option<StartedWork>,
     /// The method itself stored nothing, so the turn is no write as far as expiry goes.
     pub only_migrates: bool,
+    /// Its timer is a schedule's, and its message a scheduled call. It too is no write as far as expiry goes.
+    pub is_of_schedule: bool,
     /// The method asked for the time, so what it stores may be wrong if that was late.
     pub reads_time: bool,
 }
@@ -438,6 +452,7 @@ impl Changes {
             events: _,
             answered_by: _,
             only_migrates: _,
+            is_of_schedule: _,
             reads_time: _,
         } = self;
         let edits = *delete || !rows.is_empty() || !timers.is_empty();

@@ -30,17 +30,22 @@ impl Owner<'_> {
             if !self.tasks().may_erase(object, None) {
                 return;
             }
-            self.apply(
-                object,
-                &mut Changes { delete: true, ..Changes::default() },
-                object.time(wall),
-                ChainStart::New(None),
-            );
+            self.expire(object, object.time(wall));
         } else if is_due(object.keys_expire_at()) {
             expire_keys(&mut self.txn, &self.node.log_ages, object);
             self.state.attempts.on_keys_expired(&self.txn);
         }
         self.save(object, Patch::default());
+    }
+
+    /// Its schedules go on. If it has any, it has nothing to lose before their next time.
+    fn expire(&mut self, object: &mut Object, time: Timestamp) {
+        let timers = self.tasks().schedule_timers(object);
+        let next_time = timers.values().flatten().map(|it| it.at).min();
+        let mut changes =
+            Changes { delete: true, timers, is_of_schedule: true, ..Changes::default() };
+        self.apply(object, &mut changes, time, ChainStart::New(None));
+        object.last_write.at = object.last_write.at.max(next_time.unwrap_or_default());
     }
 
     /// The request cannot run now, and that is neither its caller's doing nor its handler's.
@@ -72,6 +77,7 @@ impl Owner<'_> {
         discard_import(&mut self.txn, object);
         discard_staged_rows(&mut self.tasks(), object);
         self.migrations().abort_transfer(&object.key);
+        self.tasks().note_lost_visits(object);
         self.tasks().cancel_all_timers(object);
         object.delay = None;
         self.txn.write(&object.space, RowKind::dropping(|it| it.delete == OnDelete::Dropped));

@@ -19,8 +19,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::object::InstanceId;
 use super::requests::Serving;
-use super::rows::{ConvertedRows, FileId, RECEIPTS, RowsExt, SharedRunRows, TenantRows, lives};
-use super::tasks::{DueTask, Task};
+use super::rows::{
+    ConvertedRows, FileId, LOST_VISITS_ROW, RECEIPTS, RowsExt, SharedRunRows, TenantRows, lives,
+};
+use super::tasks::{DueTask, Task, call_of_timer};
 
 /// It is cloned only to end it while a handler still has it.
 #[derive(Clone)]
@@ -266,5 +268,13 @@ impl Rows for OwnerTurn {
     fn restored_from(&self) -> Option<u64> {
         let own = || self.all_rows().read::<Vec<FileId>>(RECEIPTS)?.pop();
         self.retired_receipt.or_else(own).map(|file| file.0)
+    }
+
+    fn timer(&self, name: &str) -> Option<Call> {
+        call_of_timer(self.all_rows(), name)
+    }
+
+    fn lacks_visits_until(&self) -> Timestamp {
+        self.all_rows().read(LOST_VISITS_ROW).unwrap_or_default()
     }
 }

@@ -271,6 +271,7 @@ impl Owner<'_> {
             ref events,
             answered_by,
             only_migrates,
+            is_of_schedule,
             reads_time: _,
         } = changes;
         for event in events {
@@ -287,8 +288,8 @@ impl Owner<'_> {
         self.txn.cx.counters.writes += 1;
         self.txn.cx.counters.births += u64::from(fills && was_empty);
         raise_version(&self.txn, object);
-        if only_migrates {
-            object.on_migration(time);
+        if only_migrates || is_of_schedule && !was_empty && !delete {
+            object.on_upkeep(time);
         } else {
             object.on_write(time);
         }
@@ -310,7 +311,13 @@ impl Owner<'_> {
             };
             let mut descendants = Descendants::of(cause);
             for (name, timer) in std::mem::take(timers) {
-                let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
+                let timer = timer.map(|timer| {
+                    let lineage = match is_of_schedule {
+                        true => Lineage::of_schedule(&object.key, &name, timer.at),
+                        false => descendants.next(LineageStep::Timer(&name)),
+                    };
+                    (timer, lineage)
+                });
                 self.tasks().set_timer(object, name, timer);
             }
             for (effect, place) in effects.drain(..).zip(0..) {
@@ -327,7 +334,10 @@ impl Owner<'_> {
                     promise = Some(PromiseId::after_message(lineage));
                     answerer = message.reply.as_ref().filter(|_| is_task).map(CallbackMark::of);
                 }
-                self.tasks().send_message(object, lineage, message);
+                match is_of_schedule {
+                    true => self.tasks().send_scheduled(object, lineage, message),
+                    false => self.tasks().send_message(object, lineage, message),
+                }
             }
         }
         let data = std::mem::take(rows);

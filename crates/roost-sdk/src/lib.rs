@@ -48,13 +48,13 @@ pub use http;
 pub use json::Json;
 pub use opaque::Opaque;
 #[doc(hidden)]
+pub use roost_api::hidden::SCHEDULE_METHOD;
+#[doc(hidden)]
 pub use roost_api::{decimal, fingerprint, unordered};
 #[doc(inline)]
 pub use roost_api::{failed, limits, runtime};
 pub use roost_macros::{Refusal, State, class, data};
 pub use runtime::{Caller, Claims, Failure, Priority, Timestamp};
-#[doc(hidden)]
-pub use schedule::METHOD as SCHEDULE_METHOD;
 pub use schemars;
 pub use secrets::{Hidden as HiddenSecrets, NoSecret, Secrets, secret};
 pub use serde;

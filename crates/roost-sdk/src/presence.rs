@@ -5,13 +5,17 @@
 //! with a visitor's first visit, and `on_leave` after the last has ended or its lease has lapsed. So
 //! the two strictly take turns.
 //!
-//! All of this is ordinary rows and timers of the object, which one hidden method changes.
+//! All of this is ordinary rows and timers of the object, which one hidden method changes. A delete or a
+//! put-back makes the object forget visits, so nobody then leaves until gateways have had time to enter them.
 
+use std::iter::successors;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use roost_api::hidden::{LAPSE_TIMER, TIME_TO_ENTER};
 use roost_api::json_text::to_json;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -33,6 +37,8 @@ const METHOD: &str = "~presence";
 /// A crowd leaves in parts, between which calls pass.
 const LAPSED_AT_ONCE: usize = 64;
 const BETWEEN_LAPSES: Duration = Duration::from_millis(10);
+
+const SEARCH_TIMER: &str = "~search";
 
 /// A call of the hidden method. Its result is the version since which the lease has stood. If that is
 /// later than a visit's own entry gave, the object has forgotten the visit.
@@ -56,6 +62,9 @@ pub enum Step {
     },
     Leave {
         visitor: String,
+        /// It only looks among the visitors after this one. Release 0.5.0 can read a field that it lacks.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        searches_on: bool,
     },
 }
 
@@ -147,7 +156,7 @@ pub fn hook_of(call: &Call, rows: Arc<dyn Rows>) -> Option<Call> {
     let step = Some(call).filter(|it| it.method == METHOD).and_then(|it| parse(&it.args).ok())?;
     let (method, args) = match step {
         Step::Enter { method, args, .. } => (method, args),
-        Step::Leave { visitor } => {
+        Step::Leave { visitor, searches_on: false } => {
             let draft = Rc::new(Draft::new(rows, Default::default()));
             let visitors: Table<String, Visitor> =
                 Field::new(&draft, &FIELDS[VISITORS_FIELD]).into();
@@ -155,7 +164,9 @@ pub fn hook_of(call: &Call, rows: Arc<dyn Rows>) -> Option<Call> {
             let found = catch_unwind(AssertUnwindSafe(|| visitors.get(&visitor))).ok()??;
             (found.on_leave, found.args)
         }
-        Step::Exit { .. } | Step::Renew(_) | Step::Lapse { .. } => return None,
+        Step::Exit { .. } | Step::Renew(_) | Step::Lapse { .. } | Step::Leave { .. } => {
+            return None;
+        }
     };
     Some(Call { method, args: args.into() })
 }
@@ -167,7 +178,7 @@ pub(crate) fn take_step(
     run: RunHook<'_>,
 ) -> Result<EncodedResult, Failure> {
     let mut presence = Presence::open(invocation, draft, arguments_of);
-    presence.end_restored_leases();
+    let is_restored = presence.end_restored_leases();
     let mut since = None;
     match parse(&invocation.call.args)? {
         Step::Enter { lease, visit, method, args } => {
@@ -184,8 +195,11 @@ pub(crate) fn take_step(
             since =
                 presence.leases.get(&lease.name).inspect(|&since| presence.extend(lease, since));
         }
+        // Its timer is of another time, and has just been set anew.
+        Step::Lapse { .. } | Step::Leave { searches_on: true, .. } if is_restored => {}
         Step::Lapse { lease, since } => presence.lapse(lease, since),
-        Step::Leave { visitor } => presence.leave(&visitor, run)?,
+        Step::Leave { visitor, searches_on: true } => presence.search(visitor),
+        Step::Leave { visitor, searches_on: false } => presence.leave(&visitor, run)?,
     }
     encode_result(invocation.caller, &since.unwrap_or(invocation.version))
 }
@@ -208,17 +222,51 @@ impl<'a> Presence<'a> {
         }
     }
 
-    /// A restore brings back the visits of another time. Gateways enter the present ones anew, and
-    /// the old ones last until they have had time to.
-    fn end_restored_leases(&mut self) {
-        const TIME_TO_ENTER: Duration = Duration::from_secs(15);
+    /// A restore brings back the visits of another time, perhaps without their timers. Gateways enter the
+    /// present ones anew, and the old ones last until they have had time to. Says whether there were any.
+    fn end_restored_leases(&mut self) -> bool {
+        if self.restored_from.get() == self.invocation.rows.restored_from() {
+            return false;
+        }
+        let leases = Vec::from_iter(self.leases.iter());
+        if leases.is_empty() && self.visitors.iter().next().is_none() {
+            return false; // A write would bring a deleted object back.
+        }
+        self.note_restore();
+        for (name, _) in leases {
+            self.leases.remove(&name);
+        }
+        let first_from = |since| self.visits.range((since, 0)..).next().map(|((it, _), _)| it);
+        for since in successors(first_from(0), |since| first_from(since + 1)) {
+            self.extend(Lease { name: 0, lasts: TIME_TO_ENTER }, since);
+        }
+        self.search_after(String::new());
+        true
+    }
+
+    /// The leases that stand are of the object's present life.
+    fn note_restore(&mut self) {
         let restored_from = self.invocation.rows.restored_from();
         if self.restored_from.get() != restored_from {
             self.restored_from.set(&restored_from);
-            for (name, since) in Vec::from_iter(self.leases.iter()) {
-                self.leases.remove(&name);
-                self.extend(Lease { name, lasts: TIME_TO_ENTER }, since);
+        }
+    }
+
+    fn search_after(&self, visitor: String) {
+        self.set_timer(SEARCH_TIMER, BETWEEN_LAPSES, &Step::Leave { visitor, searches_on: true });
+    }
+
+    /// Finds the next of those who were about to leave, and whose timers a restore has not brought.
+    fn search(&self, after: String) {
+        let page = self.visitors.range((Excluded(after), Unbounded)).take(LAPSED_AT_ONCE);
+        let mut page = Vec::from_iter(page);
+        for (name, visitor) in &page {
+            if visitor.visits == 0 && self.invocation.rows.timer(&leave_timer(name)).is_none() {
+                self.plan_leaving(name, TIME_TO_ENTER);
             }
+        }
+        if let Some((last, _)) = page.pop() {
+            self.search_after(last);
         }
     }
 
@@ -256,6 +304,7 @@ impl<'a> Presence<'a> {
         let since = self.leases.get(&lease.name).unwrap_or(self.invocation.version);
         if !self.draft.is_postponed.get() {
             if since == self.invocation.version {
+                self.note_restore();
                 self.leases.insert(&lease.name, &since);
                 self.extend(lease, since);
             }
@@ -303,7 +352,11 @@ impl<'a> Presence<'a> {
     }
 
     fn extend(&self, Lease { name, lasts }: Lease, since: u64) {
-        self.set_timer(&format!("~lapse {since}"), lasts, &Step::Lapse { lease: name, since });
+        self.set_timer(
+            &format!("{LAPSE_TIMER}{since}"),
+            lasts,
+            &Step::Lapse { lease: name, since },
+        );
     }
 
     fn lapse(&mut self, lease: u64, since: u64) {
@@ -326,12 +379,22 @@ impl<'a> Presence<'a> {
         let visits = visitor.visits.saturating_sub(1);
         self.visitors.insert(&name, &Visitor { visits, ..visitor });
         if visits == 0 {
-            self.set_timer(&leave_timer(&name), Duration::ZERO, &Step::Leave { visitor: name });
+            self.plan_leaving(&name, Duration::ZERO);
         }
+    }
+
+    fn plan_leaving(&self, name: &str, after: Duration) {
+        let step = Step::Leave { visitor: name.to_owned(), searches_on: false };
+        self.set_timer(&leave_timer(name), after, &step);
     }
 
     fn leave(&mut self, name: &str, run: RunHook<'_>) -> Result<(), Failure> {
         if let Some(Visitor { visits: 0, on_leave, args, read_as }) = self.visitors.get(name) {
+            let wait = self.invocation.rows.lacks_visits_until().since(self.invocation.time);
+            if !wait.is_zero() {
+                self.plan_leaving(name, wait);
+                return Ok(());
+            }
             if let Some(misread) = read_as.and_then(|it| self.find_misread(&on_leave, &it)) {
                 return Err(misread.failure());
             }

@@ -1,13 +1,14 @@
 //! Calls a method of one object at each time of its schedule, once.
 //!
 //! A schedule is an ordinary timer of that object, which one hidden method sets. As the timer rings, one
-//! turn sends the method a message and sets the timer for the first time after its own. Due timers run
-//! before any call, and an object's time never goes back. So anyone may have the timer set again at any
-//! moment, and no time is skipped or comes twice. Times that pass during an outage make one late call.
+//! turn sends the method a message and sets the timer for the first time after its own. An object's time
+//! never goes back, and a timer that is right or due is left alone. So anyone may have the timer set again at
+//! any moment, and no time is skipped or comes twice. Times that pass during an outage make one late call.
 
 use std::rc::Rc;
 use std::sync::LazyLock;
 
+use roost_api::hidden::{SCHEDULE_METHOD as METHOD, SCHEDULE_TIMER};
 use roost_api::json_text::to_json;
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,6 @@ use crate::class::{
 use crate::runtime::{Address, Call, Invocation, Message, MethodKind, Timer};
 use crate::state::Draft;
 use crate::{Failure, Priority, Timestamp};
-
-/// No method of a tenant's can have this name.
-pub const METHOD: &str = "~schedule";
 
 pub struct Schedule {
     /// Of the object whose method is called.
@@ -83,8 +81,17 @@ pub(crate) fn take_step(
             draft.push_message(Message { to, call, reply: None });
         }
         draft.note_time_read();
-        let (name, due) = (format!("{METHOD} {method}"), next_after(invocation.time));
-        draft.set_timer(&name, due.map(|at| Timer { at, call: Step { method, due }.call() }));
+        let (name, next) = (format!("{SCHEDULE_TIMER}{method}"), next_after(invocation.time));
+        let set_for = || parse::<Step>(&invocation.rows.timer(&name)?.args).ok()?.due;
+        // One that is due has failed, and its call is still owed.
+        let stays =
+            |set: Option<Timestamp>| set == next || set.is_some_and(|it| it <= invocation.time);
+        if due.is_some() || !stays(set_for()) {
+            draft.set_timer(
+                &name,
+                next.map(|at| Timer { at, call: Step { method, due: next }.call() }),
+            );
+        }
     }
     encode_result(invocation.caller, &())
 }

@@ -56,6 +56,11 @@ impl Payments {
         self.references(order).filter(|reference| !self.refunded.contains(*reference)).count()
     }
 
+    /// Under how many keys the diarist's effect with this token has run.
+    pub fn keys_of_token(&self, token: u64) -> usize {
+        self.keys_of_tokens.get(&token).map_or(0, BTreeSet::len)
+    }
+
     fn references(&self, order: &str) -> impl Iterator<Item = &String> {
         self.charged.range(format!("{order}/")..format!("{order}0"))
     }

@@ -43,6 +43,28 @@ test("a call that is refused is kept, and stops no later one", async () => {
   assert.equal((await world.failed()).length, 1);
 });
 
+for (const fails of [false, true]) {
+  test(`a schedule goes on beside ${fails ? "another that fails" : "an expiry"}`, async () => {
+    const daily = `{ schedule: { cron: "0 10 * * *", timeZone: "UTC", id: "main" } }`;
+    await using world = await World.create(
+      entry(`class Office {
+        times = r.list(t.string());
+        note = r.write({}, () => void this.times.push(new Date().toISOString().slice(5, 16)));
+        all = r.read({}, () => [...this.times]);
+      }
+      class Sweeper {
+        lifetime = r.expireAfter(60_000);
+        sweep = r.write(${daily}, (_, turn) => void turn.send(Office, "main").note());
+        tally = r.write(${daily}, () => { if (${fails}) throw new Error("a bug"); });
+      }
+      export default r.app({ classes: { office: Office, sweeper: Sweeper } });`),
+    );
+    await world.advance(2 * DAY_MS);
+    assert.deepEqual(await timesIn(world), ["01-01T10:00", "01-02T10:00"]);
+    assert.equal((await world.failed()).length, Number(fails));
+  });
+}
+
 test("a schedule that could never work is refused with the cause", async () => {
   const good = { cron: "0 10 * * *", timeZone: "UTC", id: "main" };
   for (const [slip, cause] of [

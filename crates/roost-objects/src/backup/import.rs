@@ -112,6 +112,7 @@ pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         | RowKind::StagingProgress
         | RowKind::ImportProgress
         | RowKind::Header
+        | RowKind::LostVisits
         | RowKind::ArrivingCopy => false,
     }
 }

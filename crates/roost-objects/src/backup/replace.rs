@@ -344,6 +344,7 @@ fn commit(
     lives.retain(|life| !lives_here.contains(life));
     lives.extend(lives_here);
 
+    tasks.note_lost_visits(object);
     match terms.timers {
         TimerChoice::Then => {
             tasks.cancel_all_timers(object);
@@ -375,7 +376,7 @@ pub(crate) fn commit_converted_rows(tasks: &mut Tasks<'_, '_>, object: &mut Obje
     object.header.schema = object.code.schema();
     tasks.txn.cx.counters.writes += 1;
     raise_version(tasks.txn, object);
-    object.on_migration(object.time(tasks.txn.cx.now.wall));
+    object.on_upkeep(object.time(tasks.txn.cx.now.wall));
     move_staged_rows(tasks, object);
 }
 

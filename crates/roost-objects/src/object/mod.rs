@@ -65,6 +65,7 @@ pub const MAX_RUN_CALLS: usize = 32;
 
 /// An empty object stays until its attempts have expired, so they need not go to its registrar.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
+const _: () = assert!(RETIRE_AFTER.as_secs() >= roost_api::hidden::TIME_TO_ENTER.as_secs());
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Life {
@@ -259,9 +260,9 @@ impl Object {
         self.last_write.refused_since = None;
     }
 
-    /// Its expiry stays as it was. In a class with no span its last write is not loaded, and a new one
-    /// can only lengthen its life.
-    pub fn on_migration(&mut self, time: Timestamp) {
+    /// For a migration or a schedule's timer. Its expiry stays as it was. In a class with no span its last
+    /// write is not loaded, and a new one can only lengthen its life.
+    pub fn on_upkeep(&mut self, time: Timestamp) {
         match self.expire_after {
             Some(_) => self.header.time = self.header.time.max(time),
             None => self.on_write(time),

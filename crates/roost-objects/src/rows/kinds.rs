@@ -6,9 +6,9 @@ use roost_storage::Patch;
 
 use super::layout::{
     ASKED, AWAITED, DATA_PREFIX, DELAY_ROW, EFFECT, FAILED, FAILED_EFFECTS_ROW, HEADER_ROW,
-    IMPORT_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW, LIVES_ROW, OWED, PASSING, PAST_MOVES_ROW,
-    PROMISE, RECEIPTS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, STAGING_ROW, TASK, TIMER,
-    UNSENT,
+    IMPORT_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW, LIVES_ROW, LOST_VISITS_ROW, OWED, PASSING,
+    PAST_MOVES_ROW, PROMISE, RECEIPTS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, STAGING_ROW,
+    TASK, TIMER, UNSENT,
 };
 
 /// A deadline or a `DELETE`. What it keeps goes when the empty object retires, but for receipts.
@@ -141,6 +141,7 @@ row_kinds! {
     OwedSender      Many OWED               | Kept       Kept      Copied  Kept       LeftOut
     PassingReplies  Many PASSING            | Kept       Kept      Copied  Kept       LeftOut
     Receipts        One  RECEIPTS           | Kept       Kept      Copied  Kept       LeftOut
+    LostVisits      One  LOST_VISITS_ROW    | Kept       Kept      Copied  Kept       LeftOut
     Reservation     One  RESERVATION_ROW    | Kept       Kept      Copied  Kept       LeftOut
     PastMoves       One  PAST_MOVES_ROW     | Kept       Kept      Copied  Kept       LeftOut
     Staged          Many REPLACEMENT        | Abandoned  Kept      Copied  Kept       Staged

@@ -97,6 +97,10 @@ pub const ASKED: &[u8] = b"b";
 /// The last turns that may have set timers late: see `steps`. From disk format 7 on.
 pub const DELAY_ROW: &[u8] = b"c";
 
+/// Until when gateways may have visits that the object lacks: see `lost_visits`. Earlier releases
+/// carry it along unread.
+pub const LOST_VISITS_ROW: &[u8] = b"o";
+
 // Release 0.4.0 marks a deleted object with the row `g`, so that name is taken.
 
 /// The other rows are a copy that is still arriving.

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use roost_api::runtime::{Effect, Message};
+use roost_api::hidden::SCHEDULE_METHOD;
+use roost_api::runtime::{Effect, Message, Timestamp};
 use roost_types::codec;
 use roost_types::ids::{Incarnation, ObjectKey, Version};
 use roost_types::trace::TraceId;
@@ -65,6 +66,11 @@ impl Lineage {
     /// Begins a chain at the request that wrote `version`. No other cluster has the incarnation.
     pub fn of_request(node: Incarnation, object: &ObjectKey, version: Version) -> Self {
         Self::from_name(&(node, object, version))
+    }
+
+    /// Begins a chain at one time of a schedule, whoever sets its timer, and in whichever cluster.
+    pub fn of_schedule(object: &ObjectKey, timer: &str, due: Timestamp) -> Self {
+        Self::from_name(&(SCHEDULE_METHOD, object, timer, due)).marked_if(true)
     }
 
     /// Begins a chain at something that is stored, and that nothing else shares `name` with.

@@ -42,6 +42,11 @@ impl Tasks<'_, '_> {
         }
     }
 
+    /// The id of the sender's message that has failed, if one holds up its later ones.
+    pub(super) fn blocker_of(&self, object: &Object, sender: &ObjectKey) -> Option<u64> {
+        self.read_if_any_failed(&object.space, &blocker_row(sender))
+    }
+
     /// Takes the task out of the task queue if it may not pass a failed message. Says whether it
     /// did.
     pub(super) fn queue_if_blocked(
@@ -54,8 +59,7 @@ impl Tasks<'_, '_> {
         let (Task::Message { from: sender, .. } | Task::Acknowledge { to: sender }) = task else {
             return false;
         };
-        let blocker = self.read_if_any_failed::<u64>(&object.space, &blocker_row(sender));
-        if blocker.is_none_or(|blocker| blocker == id.serial) {
+        if self.blocker_of(object, sender).is_none_or(|blocker| blocker == id.serial) {
             return false;
         }
         self.remove_task(object, id);

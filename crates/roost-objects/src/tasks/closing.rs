@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use roost_api::closing::IS_CLOSING;
 use roost_api::failed::{Cause, History, Kind, NEVER, backoff};
+use roost_api::hidden::is_class_of_schedules;
 use roost_api::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::bugs::Bug;
@@ -165,6 +166,7 @@ impl Tasks<'_, '_> {
         let came = self.first_due(object, id);
         if came < closing.due
             || *from == object.key
+            || is_class_of_schedules(from.class())
             || self.may_await_answer_from(object, from)
             || Bug::OpenWhileClosing.is_planted()
         {

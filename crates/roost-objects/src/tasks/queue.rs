@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_api::failed::{Kind, NEVER};
+use roost_api::hidden::is_class_of_schedules;
 use roost_api::runtime::{Call, Caller, Failure, Message, Rows, Timer};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
@@ -83,6 +84,14 @@ impl Task {
 
 pub(super) fn timer_row(name: &str) -> Bytes {
     row(&[TIMER, name.as_bytes()])
+}
+
+pub fn call_of_timer(object: &impl Rows, name: &str) -> Option<Call> {
+    let id: TaskId = object.read(&timer_row(name))?;
+    match decode_task(&object.get(&id.row())?).0.0 {
+        Task::Own { call, .. } => Some(call),
+        _ => None,
+    }
 }
 
 pub fn decode_task(row: &Bytes) -> ((Task, Option<Lineage>), Option<TraceId>) {
@@ -252,6 +261,7 @@ impl Tasks<'_, '_> {
         let (call, caller) = match &task {
             Task::Own { call, .. } => (call.clone(), Caller::Itself),
             Task::Message { from, message } => {
+                let from = if is_class_of_schedules(from.class()) { &object.key } else { from };
                 (message.call.clone(), Caller::Object(from.address()))
             }
             Task::Acknowledge { to } => {

@@ -557,6 +557,7 @@ fn run_turn(
     }
     let mut changes = draft.take_changes();
     changes.only_migrates = has_migrated && !draft.has_stored.get();
+    changes.is_of_schedule = matches!(method.kind, MethodKind::Schedule);
     // A message's result may go to a callback, which may store it. That of a writing method is kept
     // under its key, and would outlast the deploy.
     let is_reply = matches!(caller, Caller::Object(_));

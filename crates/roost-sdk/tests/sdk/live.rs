@@ -240,6 +240,17 @@ fn visitors_who_are_still_there_join_a_deleted_object_again() {
 }
 
 #[test]
+fn a_visitor_whom_a_delete_has_erased_does_not_leave_with_another_connection() {
+    let world = world();
+    let notes = world.listen("r", Room::CALL.notes()).unwrap();
+    let _stays = world.attend("r", Room::CALL.join("ann")).unwrap();
+    world.delete::<Room>("r");
+    world.attend("r", Room::CALL.join("ann")).unwrap().leave();
+    world.advance(2 * LASTS);
+    assert_eq!(notes.take(), ["+ann", "+ann"]);
+}
+
+#[test]
 fn a_delete_raises_the_version() {
     let world = World::new(App::new().with_class::<Lounge>());
     world.attend("l", Lounge::CALL.join(1)).unwrap().leave();

@@ -99,6 +99,7 @@ mod roll_calls;
 mod routes;
 mod routing;
 mod runs;
+mod schedules;
 mod seeds;
 mod shard_threads;
 mod shortcuts;

@@ -93,6 +93,7 @@ impl Host {
         let closing = self.objects.get(address).and_then(|it| it.closing.as_ref());
         closing.is_some_and(|it| *came >= it.due)
             && from != address
+            && !roost_api::hidden::is_class_of_schedules(&from.class)
             && !self.owed.contains(&(address.clone(), Some(from.clone())))
     }
 

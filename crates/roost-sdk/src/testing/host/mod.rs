@@ -2,6 +2,7 @@
 //! expiry.
 
 mod closing;
+mod hidden;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::runtime::{
 use crate::shape::{Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Claims, Failure, Outcome, Timestamp};
 use roost_api::closing::{Delay, IS_CLOSING};
+use roost_api::hidden::{LAPSE_TIMER, is_class_of_schedules};
 
 /// 2027-01-01, so that dates in tests look like real ones.
 const START: Timestamp = Timestamp(1_798_761_600_000);
@@ -208,8 +210,9 @@ impl Host {
     }
 
     fn erase(&mut self, object: &Address) {
-        self.visits.on_deleted(object, self.now);
-        self.objects.remove(object);
+        let timers = self.objects.remove(object).map(|it| it.timers).unwrap_or_default();
+        let had_leases = timers.keys().any(|name| name.starts_with(LAPSE_TIMER));
+        self.visits.on_deleted(object, self.now, had_leases);
         self.kept.release_held(object, self.now);
         self.kept.cancel_timers(object, |_| true);
     }
@@ -356,7 +359,7 @@ impl Host {
             Alarm::TimerRetry(number) | Alarm::Retry(number) => self.try_again(number),
             Alarm::Entry(visit) => self.enter_again(visit),
             Alarm::Timer(_, name) => self.ring_timer(address, name),
-            Alarm::Expiry if self.may_erase(address, None) => self.erase_as_write(address),
+            Alarm::Expiry if self.may_erase(address, None) => self.expire(address),
             Alarm::Expiry => {}
         }
     }
@@ -475,7 +478,9 @@ impl Host {
         let (call, caller, occasion) = match work {
             Work::Message { from, message, .. } => (
                 &message.call,
-                Caller::Object(from.clone()),
+                Caller::Object(
+                    if is_class_of_schedules(&from.class) { object } else { from }.clone(),
+                ),
                 if message.reply.is_some() { Occasion::Asked } else { Occasion::Other },
             ),
             Work::Timer { name, call, ringing } => {
@@ -573,7 +578,7 @@ impl Host {
                 time: self.now,
                 version: self.versions.get(address).copied().unwrap_or_default(),
                 schema: object.map(|object| object.schema),
-                rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
+                rows: self.rows_for(address, call),
             },
             LongMigration::RunsWhole,
         );
@@ -628,9 +633,13 @@ impl Host {
     }
 
     /// `spins` is the turn's timer, if `changes` only set it again for now.
-    fn commit(&mut self, address: &Address, changes: Changes, spins: Option<&str>) {
+    fn commit(&mut self, address: &Address, mut changes: Changes, spins: Option<&str>) {
         *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
+        let is_upkeep = changes.only_migrates || changes.is_of_schedule && self.exists(address);
+        if changes.is_of_schedule {
+            changes.messages.drain(..).for_each(|it| self.send_scheduled(it));
+        }
         let asks = changes.messages.iter().filter(|it| it.reply.is_some());
         let awaited = changes.effects.iter().filter(|it| it.then.is_some());
         let debtors = asks.map(|it| Some(it.to.clone())).chain(awaited.map(|_| None));
@@ -664,7 +673,7 @@ impl Host {
             (name, timer.map(|timer| (timer, self.timers_set)))
         });
         overwrite(&mut object.timers, numbered);
-        if !changes.only_migrates {
+        if !is_upkeep {
             self.renew(address);
         }
     }
