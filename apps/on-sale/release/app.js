@@ -1416,22 +1416,6 @@ Content-Type: ${type2}\r
     return host.secret(name);
   }
 
-  // src/basket.ts
-  var MONTH_MS = 30 * 24 * 60 * 6e4;
-  var item = t.string({ min: 1, max: 64 });
-  var Basket = class {
-    expiry = expireAfter(MONTH_MS);
-    lines = table(t.string(), t.int());
-    add = write2(
-      { args: { item, qty: t.int({ min: 1, max: 100 }) }, allow: "owner" },
-      ({ item: item2, qty }) => this.lines.set(item2, (this.lines.get(item2) ?? 0) + qty)
-    );
-    remove = write2({ args: { item }, allow: "owner" }, ({ item: item2 }) => {
-      if (this.lines.has(item2)) this.lines.delete(item2);
-    });
-    items = read2({ allow: "owner" }, () => Object.fromEntries(this.lines));
-  };
-
   // src/types.ts
   var buyer = t.string({ min: 1, max: 128 });
   var seat = t.int({ min: 0 });
@@ -1586,29 +1570,15 @@ Content-Type: ${type2}\r
     }
   };
 
-  // src/lounge.ts
-  var post = { user: buyer, text: t.string({ min: 1, max: 280 }) };
-  var Lounge = class {
-    posts = list(t.object(post));
-    /** Gives the post's position. */
-    post = write2(
-      { args: post, returns: t.int(), allow: { user: "user" } },
-      (post2) => this.posts.push(post2)
-    );
-    /** Oldest first. */
-    recent = read2({ args: { limit: t.int({ min: 1, max: 1e3 }) }, allow: "users" }, ({ limit }) => [
-      ...this.posts.range({ from: this.posts.length - limit })
-    ]);
-  };
-
   // src/payments.ts
   var PAID = 200;
   var DECLINED = 402;
+  var PAGE_LENGTH = 100;
   var bankLimits = { maxAtOnce: 50, maxPerSecond: 100 };
   var charge = effect(
     {
       name: "charge",
-      args: { order: t.string(), card, cents: t.int() },
+      args: { shop: t.string(), order: t.string(), card, cents: t.int() },
       returns: t.boolean(),
       ...bankLimits
     },
@@ -1620,10 +1590,33 @@ Content-Type: ${type2}\r
       await askBank("refunds", args, [PAID]);
     }
   );
+  var pageOfCharges = t.object({
+    charges: t.array(t.object({ order: t.string(), cents: t.int({ min: 0 }) })),
+    next: t.optional(t.string())
+  });
+  var listCharges = effect(
+    {
+      name: "list_charges",
+      args: { shop: t.string(), since: t.int(), page: t.optional(t.string()) },
+      returns: pageOfCharges,
+      maxAttempts: 5
+    },
+    async ({ shop, since, page = "" }) => {
+      const query = new URLSearchParams({ shop, since: `${since}`, page, limit: `${PAGE_LENGTH}` });
+      const answer = await fetch(`${secret("BANK_URL")}/charges?${query}`, {
+        headers: credentials()
+      });
+      if (!answer.ok) throw new Error(`the bank answered ${answer.status}`);
+      return await answer.json();
+    }
+  );
+  function credentials() {
+    return { authorization: `Bearer ${secret("BANK_KEY")}` };
+  }
   async function askBank(path, body, answers) {
     const { status } = await fetch(`${secret("BANK_URL")}/${path}`, {
       method: "POST",
-      headers: { authorization: `Bearer ${secret("BANK_KEY")}`, "content-type": "application/json" },
+      headers: { ...credentials(), "content-type": "application/json" },
       body: JSON.stringify(body)
     });
     if (!answers.includes(status)) throw new Error(`the bank answered ${status}`);
@@ -1640,6 +1633,7 @@ Content-Type: ${type2}\r
     "refunding",
     "refunded"
   );
+  var standing = t.enum("open", "settled", "unpaid");
   var purchase = { hall: t.string({ min: 1, max: 128 }), seats };
   var context = { ...purchase, buyer: t.string() };
   var Order = class {
@@ -1664,7 +1658,8 @@ Content-Type: ${type2}\r
         if (!outcome.ok) return;
         const cents = outcome.value;
         this.purchase.set({ hall, seats: seats2, cents });
-        turn2.run(charge, { order: turn2.id, card: card2, cents }, this.charged, { hall, seats: seats2, buyer: buyer2 });
+        const payment = { shop: turn2.tenant, order: turn2.id, card: card2, cents };
+        turn2.run(charge, payment, this.charged, { hall, seats: seats2, buyer: buyer2 });
       }
     );
     charged = callback(
@@ -1688,6 +1683,18 @@ Content-Type: ${type2}\r
       if (outcome.ok) this.stage.set("refunded");
       else this.payBack(turn2);
     });
+    /** The audit's question. `cents` is what the bank holds, which is paid back if it buys nothing. */
+    accountFor = write2(
+      { args: { cents: t.int() }, returns: standing, allow: "internal" },
+      ({ cents }, turn2) => {
+        const stage2 = this.stage.get();
+        if (stage2 === "reserving" || stage2 === "paying" || stage2 === "refunding") return "open";
+        if (stage2 === "sold") return cents > 0 ? "settled" : "unpaid";
+        if (stage2 === "refunded" || cents === 0) return "settled";
+        this.payBack(turn2);
+        return "open";
+      }
+    );
     status = read2({ allow: "owner", priority: "high" }, () => ({
       stage: this.stage.get(),
       ...this.purchase.get()
@@ -1696,6 +1703,130 @@ Content-Type: ${type2}\r
       this.stage.set("refunding");
       turn2.run(refund, { order: turn2.id }, this.refunded);
     }
+  };
+
+  // src/audit.ts
+  var MONTH_MS = 30 * 24 * 60 * 6e4;
+  var BANK_CLOCK_ERROR_MS = 60 * 6e4;
+  var LATE_CHARGE_MS = 6e4;
+  var BETWEEN_PASSES_MS = 2e3;
+  var progress = t.object({
+    since: t.int(),
+    /** The last pass begins no sooner. */
+    quiet_at: t.int(),
+    began_at: t.int(),
+    /** The page, or the answers of its orders, that this pass waits for. Zero once it has ended. */
+    awaited: t.int(),
+    next_page: t.optional(t.string()),
+    has_open_orders: t.boolean()
+  });
+  var Audit = class {
+    expiry = expireAfter(MONTH_MS);
+    progress = cell(t.optional(progress), void 0);
+    /** Why some charges could not be checked. */
+    failure = cell(t.optional(t.string()), void 0);
+    /** Orders that are sold, though the bank has paid them back. */
+    unpaid = table(t.string(), t.boolean());
+    /** `roost resume` calls this until it returns true, and only then opens the shop. */
+    afterRestore = write2(
+      {
+        args: { since: t.int(), accept: t.optional(t.array(t.enum("unlisted", "unpaid"))) },
+        returns: t.boolean()
+      },
+      ({ since, accept = [] }, turn2) => {
+        if (!this.hasEnded(since, turn2)) return false;
+        const [failure2, [unpaid]] = [this.failure.get(), this.unpaid];
+        if (failure2 !== void 0 && !accept.includes("unlisted")) {
+          throw new Refusal("unlisted", `the bank's charges cannot be checked: ${failure2}`);
+        }
+        if (unpaid && !accept.includes("unpaid")) {
+          throw new Refusal("unpaid", `some sold orders have been paid back, such as ${unpaid[0]}`);
+        }
+        return true;
+      }
+    );
+    listed = callback({ outcome: pageOfCharges }, ({ outcome }, turn2) => {
+      if (!outcome.ok) this.failure.set(outcome.detail);
+      const { charges, next } = outcome.ok ? outcome.value : { charges: [], next: void 0 };
+      for (const { order, cents } of charges) {
+        turn2.ask(Order, order, this.answered, { order }).accountFor({ cents });
+      }
+      this.progress.update((it) => it && { ...it, awaited: charges.length + 1, next_page: next });
+      this.countAnswer(turn2);
+    });
+    answered = callback(
+      { args: { order: t.string() }, outcome: standing },
+      ({ order, outcome }, turn2) => {
+        if (!outcome.ok) this.failure.set(`${order}: ${outcome.detail}`);
+        else if (outcome.value === "unpaid") this.unpaid.set(order, true);
+        else if (outcome.value === "open") {
+          this.progress.update((it) => it && { ...it, has_open_orders: true });
+        }
+        this.countAnswer(turn2);
+      }
+    );
+    /** Begins another pass if one is due. */
+    hasEnded(since, turn2) {
+      const [last, now] = [this.progress.get(), Date.now()];
+      if (last) {
+        if (last.awaited > 0) return false;
+        if (this.failure.get() !== void 0) return true;
+        if (last.began_at >= last.quiet_at && !last.has_open_orders) return true;
+        if (now < Math.max(last.quiet_at, last.began_at + BETWEEN_PASSES_MS)) return false;
+      }
+      this.progress.set({
+        since: Math.max(0, since - BANK_CLOCK_ERROR_MS),
+        quiet_at: last?.quiet_at ?? now + LATE_CHARGE_MS,
+        began_at: now,
+        awaited: 0,
+        has_open_orders: false
+      });
+      this.list(turn2);
+      return false;
+    }
+    countAnswer(turn2) {
+      this.progress.update((it) => it && { ...it, awaited: it.awaited - 1 });
+      const { awaited, next_page } = this.progress.get() ?? {};
+      if (awaited === 0 && next_page !== void 0) this.list(turn2);
+    }
+    list(turn2) {
+      const progress2 = this.progress.get();
+      if (!progress2) return;
+      const { since, next_page } = progress2;
+      turn2.run(listCharges, { shop: turn2.tenant, since, page: next_page }, this.listed);
+      this.progress.set({ ...progress2, awaited: 1 });
+    }
+  };
+
+  // src/basket.ts
+  var MONTH_MS2 = 30 * 24 * 60 * 6e4;
+  var item = t.string({ min: 1, max: 64 });
+  var Basket = class {
+    expiry = expireAfter(MONTH_MS2);
+    lines = table(t.string(), t.int());
+    add = write2(
+      { args: { item, qty: t.int({ min: 1, max: 100 }) }, allow: "owner" },
+      ({ item: item2, qty }) => this.lines.set(item2, (this.lines.get(item2) ?? 0) + qty)
+    );
+    remove = write2({ args: { item }, allow: "owner" }, ({ item: item2 }) => {
+      if (this.lines.has(item2)) this.lines.delete(item2);
+    });
+    items = read2({ allow: "owner" }, () => Object.fromEntries(this.lines));
+  };
+
+  // src/lounge.ts
+  var post = { user: buyer, text: t.string({ min: 1, max: 280 }) };
+  var Lounge = class {
+    posts = list(t.object(post));
+    /** Gives the post's position. */
+    post = write2(
+      { args: post, returns: t.int(), allow: { user: "user" } },
+      (post2) => this.posts.push(post2)
+    );
+    /** Oldest first. */
+    recent = read2({ args: { limit: t.int({ min: 1, max: 1e3 }) }, allow: "users" }, ({ limit }) => [
+      ...this.posts.range({ from: this.posts.length - limit })
+    ]);
   };
 
   // src/room.ts
@@ -1750,8 +1881,8 @@ Content-Type: ${type2}\r
 
   // src/app.ts
   var app_default = app({
-    classes: { room: Room, hall: Hall, order: Order, basket: Basket, lounge: Lounge },
-    effects: [charge, refund],
+    classes: { room: Room, hall: Hall, order: Order, basket: Basket, lounge: Lounge, audit: Audit },
+    effects: [charge, refund, listCharges],
     // The mock bank's. Put your own bank's here.
     hosts: ["127.0.0.1"]
   });

@@ -2,7 +2,8 @@
 //
 // Each step commits together with the message or the effect that starts the next, so an order goes on
 // through any failover. Its id is `BUYER~ANYTHING`, which only that buyer may call, and which names
-// the charge to the bank. So never use an id for a second order.
+// the charge to the bank. So never use an id for a second order. Nor delete an order within an hour
+// of its charge, or a restore could take it for lost, and pay it back.
 
 import { callback, cell, Refusal, read, type Turn, t, write } from "roost-sdk";
 import { Hall } from "./hall.js";
@@ -18,6 +19,8 @@ const stage = t.enum(
   "refunding",
   "refunded",
 );
+/** How an order stands with the bank: still under way, agreed, or sold though it was paid back. */
+export const standing = t.enum("open", "settled", "unpaid");
 const purchase = { hall: t.string({ min: 1, max: 128 }), seats };
 const context = { ...purchase, buyer: t.string() };
 
@@ -47,7 +50,8 @@ export class Order {
       if (!outcome.ok) return;
       const cents = outcome.value;
       this.purchase.set({ hall, seats, cents });
-      turn.run(charge, { order: turn.id, card, cents }, this.charged, { hall, seats, buyer });
+      const payment = { shop: turn.tenant, order: turn.id, card, cents };
+      turn.run(charge, payment, this.charged, { hall, seats, buyer });
     },
   );
 
@@ -75,6 +79,20 @@ export class Order {
     if (outcome.ok) this.stage.set("refunded");
     else this.payBack(turn);
   });
+
+  /** The audit's question. `cents` is what the bank holds, which is paid back if it buys nothing. */
+  accountFor = write(
+    { args: { cents: t.int() }, returns: standing, allow: "internal" },
+    ({ cents }, turn): "open" | "settled" | "unpaid" => {
+      const stage = this.stage.get();
+      if (stage === "reserving" || stage === "paying" || stage === "refunding") return "open";
+      if (stage === "sold") return cents > 0 ? "settled" : "unpaid";
+      if (stage === "refunded" || cents === 0) return "settled";
+      // The restore has lost this order, or the hold that it had in the old cluster has lapsed here.
+      this.payBack(turn);
+      return "open";
+    },
+  );
 
   status = read({ allow: "owner", priority: "high" }, () => ({
     stage: this.stage.get(),

@@ -129,6 +129,28 @@ test("a phone shows an outage beside Buy, and an order made during it goes throu
   assert.deepEqual(await chargesOf(ann), [4500]);
 });
 
+test("an audit pays back this shop's charges that have no order, and no other shop's", async () => {
+  const lost = Array.from({ length: 120 }, (_, nth) => `lost${nth}~1`);
+  const charge = (owner: string, order: string) =>
+    fetch(`${shop.bankUrl}/charges`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${bank.key}` },
+      body: JSON.stringify({ shop: owner, order, card: "good", cents: 4500 }),
+    });
+  const earlier = [...bank.charges];
+  await charge("another", "stranger~1");
+  for (const order of lost) await charge("default", order);
+
+  await roost.object("audit", "trial").call("afterRestore", { since: Date.now() });
+  for (const order of lost) {
+    for await (const { result } of roost.object("order", order).watch("status")) {
+      if (result.stage === "refunded") break;
+    }
+  }
+  const expected = [...earlier, ["stranger~1", 4500], ...lost.map((order) => [order, 0])];
+  assert.deepEqual([...bank.charges], expected);
+});
+
 // It comes last, since the node stays dead.
 test("every seat and cent is kept when the bank loses answers and the hall's node dies", async () => {
   const hall = roost.object("hall", "rush");

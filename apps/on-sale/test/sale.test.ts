@@ -70,7 +70,7 @@ test("an order charges once, and keeps its seats however slow the bank is", asyn
   assert.equal((await second.status()).stage, "not_held");
 
   const payment = await world.takeEffect(charge);
-  assert.deepEqual(payment?.args, { order: "ann~1", card: "good", cents: 9000 });
+  assert.deepEqual(payment?.args, { shop: "default", order: "ann~1", card: "good", cents: 9000 });
   assert.equal(await world.takeEffect(charge), undefined);
   await world.advance(2 * TTL_MS);
   await payment?.succeed(true);

@@ -13,11 +13,19 @@ export class Bank {
   /** Runs once a request is in the books. A test can delay the answer here, or throw to lose it. */
   beforeAnswer: (order: string) => unknown = () => {};
 
+  /** Of each order: the shop, and when its books last changed. */
+  readonly #entries = new Map<string, { shop: string; changedAt: number }>();
+
   readonly #server = createServer((request, response) => {
-    this.#statusOf(request).then(
-      (status) => response.writeHead(status).end(),
-      () => response.destroy(),
-    );
+    const { searchParams } = new URL(request.url ?? "", "http://bank");
+    if (request.headers.authorization !== `Bearer ${this.key}`) response.writeHead(401).end();
+    else if (request.method === "GET") response.end(JSON.stringify(this.#list(searchParams)));
+    else {
+      this.#book(request).then(
+        (status) => response.writeHead(status).end(),
+        () => response.destroy(),
+      );
+    }
   });
 
   /** Gives its URL. */
@@ -30,12 +38,23 @@ export class Bank {
     this.#server.close().closeAllConnections();
   }
 
-  async #statusOf(request: IncomingMessage): Promise<number> {
-    if (request.headers.authorization !== `Bearer ${this.key}`) return 401;
-    const { order, card, cents } = (await json(request)) as Charge;
+  /** A page is named by its first entry's position, which later charges and refunds do not change. */
+  #list(query: URLSearchParams) {
+    const number = (name: string) => Number(query.get(name));
+    const end = number("page") + number("limit");
+    const charges = [...this.#entries]
+      .slice(number("page"), end)
+      .filter(([, it]) => it.shop === query.get("shop") && it.changedAt >= number("since"))
+      .map(([order]) => ({ order, cents: this.charges.get(order) }));
+    return { charges, next: end < this.#entries.size ? `${end}` : undefined };
+  }
+
+  async #book(request: IncomingMessage): Promise<number> {
+    const { shop, order, card, cents } = (await json(request)) as Charge;
     const isRefund = request.url === "/refunds";
     if (isRefund) this.charges.set(order, 0);
     else if (!this.charges.has(order)) this.charges.set(order, card === "declined" ? 0 : cents);
+    this.#entries.set(order, { shop, ...this.#entries.get(order), changedAt: Date.now() });
     const status = isRefund || this.charges.get(order) ? 200 : 402;
     await this.beforeAnswer(order);
     return status;
@@ -43,6 +62,7 @@ export class Bank {
 }
 
 interface Charge {
+  shop: string;
   order: string;
   card: string;
   cents: number;
