@@ -25,9 +25,8 @@ use crate::steering::{Course, FAIR, PRECISE, ROUGH};
 /// Each node first checkpoints at a random age from 18 to 42 s. From then on, as many do so in
 /// each second as in a long run.
 const CHECKPOINTS_BEGIN: Nanos = 18 * SECOND;
-/// Between the set-up and the load, so that the one does not spill into the other. The set-up
-/// starves nodes, which take that for a full network and then spare it for 5 s.
-const REST: Nanos = 6 * SECOND;
+/// Between the set-up and the load, so that the one does not spill into the other.
+const REST: Nanos = 2 * SECOND;
 const WARMUP: Nanos = (WARMUP_SECONDS * SECOND as f64) as Nanos;
 /// So long after the load starts or ends, lateness does not yet show what is to come.
 const TRANSITION: Nanos = 50 * MILLI;
