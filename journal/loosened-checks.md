@@ -140,3 +140,39 @@ The wait loses nothing, needs an order that reached only some nodes or a pause, 
 - The manual has the exception for a joining node.
 
 The same reader checked a066fbd1. The operator is again as at a0b02448. The test of a full backlog is as strict as before, but for a refusal that took over 100 ms, which on a starved machine may be any.
+
+## Where each stands in 0.6.0
+
+A model that had written none of them went through the checks that were still looser than they once were. This replaces what is said of them above. **No second model has yet read these changes.**
+
+### Put back, or replaced
+
+| Check | Now |
+|---|---|
+| The moments of an early replacement (1a993b27, ade9b85d) | **Put back.** The 28 first moments and the 17 that followed them run again, beside today's 20, and pass. The 20 must still meet every stage, and the others must begin before the change and end after it. |
+| A node that was replaced in all its shards (7eadea61) | **Put back,** and it passes. It waits for a healthy cluster and must be a member again. It keeps the newer check of its own health. |
+| A first request for a far object (d9c00052) | **Replaced, with its old limit.** As it was, it fails: 80.15 ms against 78.98. The way through the holder takes 0.9 ms of the 1 ms allowed, and the disks' dice move each write by up to 0.5. Steady disks alone were not enough, since the packets' dice still give a deviation of 0.085 ms. A new story holds the mean of 300 ids that go that way to 1 ms, and measures 0.91. The check of the single request stays. |
+| A flood's limit for a move (1d88003) | **Tightened.** It starts again only if the log arrives where an earlier order sent it. The limit from before 1d88003 was wrong, since it timed two moves as one. |
+| The excuse for a rebooted metro's wait | **Tightened to the rule.** It goes by the earliest keeper that is not far behind the node's logs, and passes no wall clocks that are far behind those. It reads the logs' time from the waiting node. |
+| One excuse for a wrong time, for every node | Already narrowed by b739cb01. `a_jump_that_one_metro_accepted_excuses_none_in_another` shows it. |
+| Needless leaves on real nodes | **Tightened.** Two tests allowed any number. Each leave now needs that visitor's attendance to have stalled or ended, as the client promises. A pause of a second in the test itself counts as a stall. A visitor who has stalled once is judged no further. |
+| The rest before a full-size load (25f58e7a) | **Put back to 2 s, and not run.** So the load again begins while nodes that the set-up starved spare the network. Runs with no checkpoints do not compare with those that rested 6 s. |
+
+### Known bugs
+
+Each fails as it was, every time. The looser test stays beside the strict one, which is expected to fail. None is a loss or a wrong answer.
+
+| Check | What it gives | Why the system is unchanged |
+|---|---|---|
+| Over 500 of each rank's 10,000 calls served, beside a flood of high ones (18bc5c9f) | The lowest two get 346 and 378 | It never passed: the commit that wrote it gives 382 and 434. Serving one late call in 16, in place of 32, passes it. But a crowd then gets 1,821 calls of a higher rank refused, which another test forbids. The looser test now has its own figure, and no longer follows the door's constant. |
+| A handover for five gateways, two of them behind slow links (cde88e7d) | The lead stays | It needs a margin under today's 5%, and [3% changed leaders needlessly](rough-at-full-size.md). Margins between were not tried. |
+| A scan of 3,000 unborn ids reserves at most 1,500 (49194706) | All 3,000 | A node cannot tell a scan from a sale's opening, for which its burst was raised. One constant in `Allowance::spend` takes it back. What that costs was never timed apart from the longer rest. |
+
+### Still looser
+
+| Check | Why |
+|---|---|
+| Health after faults, in two cases (83e4e8ba) | The old checks demanded service where it could free seats early. Nodes are right to wait, so there is no strict form to expect. |
+| The audit's wait for repair (fbac28c) | Its script has been deleted. |
+| Ten restarts beside five builds that await admission | They need a node with a changed build to serve without the ledger. That was not attempted. They run only on real processes, so no test expects their failure. |
+| Two checks of presence that judged nothing | They were an outside checker's, which is not in the repository. |

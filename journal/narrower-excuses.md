@@ -1,8 +1,8 @@
 # Narrower excuses for a wrong time in the simulator
 
-Since this was written, the excuses for a start with no keeper [have gone](loosened-checks.md#checks-of-the-time).
+Since this was written, the excuses for a start with no keeper [have gone](loosened-checks.md#checks-of-the-time), and b739cb01 has kept each excuse to the nodes that it can have reached.
 
-The simulator excuses a wrong time after an accepted jump, a start with no keeper, or steering by three wrong clocks. One excuse covers every node, so it misses most leaps of a healthy metro. That is still so.
+The simulator excuses a wrong time after an accepted jump, a start with no keeper, or steering by three wrong clocks. One excuse covered every node, so it missed most leaps of a healthy metro.
 
 **What we tried.** Each node has its own excuse. One is granted to a node's *kin*: those that a chain of shards links to it at that moment. A node that becomes kin later inherits a time that is within 10 s of its own. It inherits a farther one only as it starts, and with no keeper of its own time among its kin.
 

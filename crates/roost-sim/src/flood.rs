@@ -32,6 +32,8 @@ pub struct Flood {
     in_flight: Vec<(ClientId, u64)>,
     /// The position of each value whose append was answered.
     acknowledged: Vec<(usize, u64)>,
+    /// Where orders that nobody waited for have sent the log.
+    ordered_to: Vec<SiteId>,
 }
 
 impl Flood {
@@ -46,6 +48,7 @@ impl Flood {
             sent: 0,
             in_flight: Vec::new(),
             acknowledged: Vec::new(),
+            ordered_to: Vec::new(),
         };
         assert!(flood.move_to(sim, sim.site_of(gateway), secs(10)));
         flood.values_per_second = 200;
@@ -83,7 +86,12 @@ impl Flood {
     }
 
     /// Orders the log to be pinned in the site, without waiting.
-    pub fn order(&self, sim: &mut Sim, site: SiteId) -> ClientId {
+    pub fn order(&mut self, sim: &mut Sim, site: SiteId) {
+        self.ordered_to.push(site);
+        self.begin_order(sim, site);
+    }
+
+    fn begin_order(&self, sim: &mut Sim, site: SiteId) -> ClientId {
         let placement = Placement { site: Some(site), pin: Some(true), ..Placement::default() };
         sim.begin_request(self.gateway, plain_request(&self.log, Operation::Place(placement)))
     }
@@ -93,12 +101,14 @@ impl Flood {
     pub fn move_to(&mut self, sim: &mut Sim, site: SiteId, limit: Duration) -> bool {
         let (mut end, mut source) = (sim.now() + limit, self.shard(sim));
         while sim.now() < end {
-            if let Some(shard) = self.shard(sim).filter(|&it| sim.map().shard_site(it) != site)
+            let is_earlier_goal = |it| it != site && self.ordered_to.contains(&it);
+            if let Some(shard) = self.shard(sim)
+                && is_earlier_goal(sim.map().shard_site(shard))
                 && source.take_if(|source| *source != shard).is_some()
             {
                 end = sim.now() + limit;
             }
-            let (order, mut response) = (self.order(sim, site), None);
+            let (order, mut response) = (self.begin_order(sim, site), None);
             self.run_for(sim, STEP);
             self.run_until(sim, end.saturating_sub(sim.now()), |sim| {
                 response = sim.poll(order);

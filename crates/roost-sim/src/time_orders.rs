@@ -162,7 +162,17 @@ impl Sim {
     fn only_strangers_far_ahead_keep_time(&self, keepers: &[NodeId], waiting: &[NodeId]) -> bool {
         let mut fellows = waiting.iter().flat_map(|&id| self.fellows_by_shard(id)).flatten();
         !fellows.any(|it| keepers.contains(&it))
-            && keepers.iter().any(|&it| self.most_clocks_are_far_from(it, waiting, Ordering::Less))
+            && waiting.iter().any(|&id| self.must_doubt_strangers(id, keepers))
+    }
+
+    /// A node goes by the earliest stranger, and ignores any time or wall clock that is far behind its
+    /// logs. While it waits, its guess is the logs' time.
+    fn must_doubt_strangers(&self, id: NodeId, keepers: &[NodeId]) -> bool {
+        let floor_ms = self.time_error_ms(id) - MAX_STEERING.as_millis() as i64;
+        let believed = keepers.iter().copied().filter(|&it| self.time_error_ms(it) >= floor_ms);
+        let clocks_are_behind = |it| self.most_clocks_are_far_from(it, &[id], Ordering::Less);
+        believed.min_by_key(|&it| self.time_error_ms(it)).is_some_and(clocks_are_behind)
+            && !clocks_are_behind(id)
     }
 
     /// How far the node's time, or its guess, is ahead of the truth.

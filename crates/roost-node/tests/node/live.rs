@@ -1,6 +1,6 @@
 //! The Rust client follows lists, listens and attends.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use roost_client::{Attendance, Client, Listener, Placement, Protocol, WatchStatus};
@@ -8,7 +8,8 @@ use roost_sdk::{App, Cell, Class, Events, List, ListPage, Refusal, State, Turn, 
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, eventually};
 use crate::links::set_faults;
@@ -166,9 +167,31 @@ async fn listeners_hear_an_unborn_object_and_go_on_after_a_move_and_the_loss_of_
     say_until_heard(&speaker, &mut listeners, &mut said).await;
 }
 
-/// Panics unless each user's joins and leaves take turns. A lease may lapse on a busy machine, so
-/// there may be any number.
-async fn until_present(client: &Client, expected: &[&str]) {
+/// A visitor, who may leave only once their attendance has stalled or ended.
+struct Witness {
+    user: String,
+    until_stalled: JoinHandle<()>,
+}
+
+impl Witness {
+    fn of(user: &str, attendance: &Attendance) -> Self {
+        let mut status = attendance.status();
+        let until_stalled = tokio::spawn(async move {
+            let mut is_current = *status.borrow_and_update() == WatchStatus::Current;
+            while is_current {
+                let looked_at = Instant::now();
+                sleep(Duration::from_millis(50)).await;
+                // A client that was starved itself may have missed a stall.
+                let has_watched = looked_at.elapsed() < Duration::from_secs(1);
+                is_current = has_watched && status.has_changed().is_ok_and(|it| !it);
+            }
+        });
+        Self { user: user.into(), until_stalled }
+    }
+}
+
+/// Panics unless each user's joins and leaves take turns, and no witness has left without need.
+async fn until_present(client: &Client, expected: &[&str], witnesses: &[Witness]) {
     eventually(&format!("just {expected:?} are present"), async || {
         let room = client.object("room", "r@a");
         let page = room.read::<ListPage<String>>("log", &json!({"from": 0})).await.unwrap().result;
@@ -179,6 +202,10 @@ async fn until_present(client: &Client, expected: &[&str]) {
                 "{page:?}"
             );
         }
+        for Witness { user, until_stalled } in witnesses {
+            let has_left = page.entries.iter().any(|entry| entry.value == format!("-{user}"));
+            assert!(!has_left || until_stalled.is_finished(), "{user} never stalled: {page:?}");
+        }
         present.iter().eq(expected)
     })
     .await;
@@ -188,9 +215,11 @@ async fn until_present(client: &Client, expected: &[&str]) {
 async fn visitors_leave_with_their_connection_or_their_gateway_and_outlast_a_delete() {
     let cluster = Cluster::start().await;
     let observer = through(&cluster, &[4], Protocol::Auto);
-    let attend = async |user, nodes: &[usize], protocol| {
+    let mut witnesses = Vec::new();
+    let mut attend = async |user, nodes: &[usize], protocol| {
         let client = through(&cluster, nodes, protocol);
-        client.object("room", "r@a").attend("join", &json!({"user": user})).await
+        let attendance = client.object("room", "r@a").attend("join", &json!({"user": user})).await;
+        attendance.inspect(|it| witnesses.push(Witness::of(user, it)))
     };
     let ann = attend("ann", &[2], Protocol::Http1).await.unwrap();
     let _bob = attend("bob", &[1], Protocol::Http2).await.unwrap();
@@ -198,15 +227,15 @@ async fn visitors_leave_with_their_connection_or_their_gateway_and_outlast_a_del
     for protocol in PROTOCOLS {
         assert_eq!(attend("eve", &[2], protocol).await.err().unwrap().refusal(), Some("banned"));
     }
-    until_present(&observer, &["ann", "bob", "cy"]).await;
+    until_present(&observer, &["ann", "bob", "cy"], &witnesses).await;
     drop(ann);
-    until_present(&observer, &["bob", "cy"]).await;
+    until_present(&observer, &["bob", "cy"], &witnesses).await;
     cluster.signal(1, Signal::KILL);
-    until_present(&observer, &["cy"]).await;
+    until_present(&observer, &["cy"], &witnesses).await;
     observer.object("room", "r@a").delete().await.unwrap();
-    until_present(&observer, &["cy"]).await;
+    until_present(&observer, &["cy"], &witnesses).await;
     drop(cy);
-    until_present(&observer, &[]).await;
+    until_present(&observer, &[], &[]).await;
 }
 
 #[tokio::test]
@@ -321,15 +350,18 @@ async fn a_visitor_whose_client_has_frozen_leaves_and_an_idle_one_stays() {
     let cluster = Cluster::start().await;
     let attend = async |protocol| {
         let (client, user) = (through(&cluster, &[1], protocol), format!("{protocol:?}"));
-        client.object("room", "r@a").attend("join", &json!({"user": user})).await.unwrap()
+        let room = client.object("room", "r@a");
+        let attendance = room.attend("join", &json!({"user": user})).await.unwrap();
+        (Witness::of(&user, &attendance), attendance)
     };
-    let _idle = join_all(PROTOCOLS.map(attend)).await;
+    let (witnesses, _idle): (Vec<_>, Vec<_>) =
+        join_all(PROTOCOLS.map(attend)).await.into_iter().unzip();
     let _frozen = join_all(PROTOCOLS.map(|protocol| attend_and_freeze(&cluster, protocol))).await;
     let observer = through(&cluster, &[4], Protocol::Auto);
     let mut log = observer.object("room", "r@a").follow::<String>("log", &(), 0).unwrap();
     let first_leaves = async { while !log.next().await.unwrap().value.starts_with("-frozen") {} };
     timeout(Duration::from_secs(120), first_leaves).await.expect("no frozen visitor has left");
-    until_present(&observer, &["Http1", "Http2", "WebSocket"]).await;
+    until_present(&observer, &["Http1", "Http2", "WebSocket"], &witnesses).await;
 }
 
 #[tokio::test]

@@ -114,6 +114,32 @@ fn a_first_request_for_a_far_object_waits_for_no_neighbour() {
     sim.finish();
 }
 
+/// Dice move a single write by half the limit. So the disks keep one pace, and this takes the mean of
+/// many ids that go the same way.
+#[test]
+fn nor_does_it_take_a_millisecond_longer_than_the_next_from_end_to_end() {
+    const COUNT: u32 = 300;
+    let (mut sim, _) = metro_with_registers(1, 1);
+    sim.nodes().for_each(|id| sim.slow_disk(id, ms(1) / 3));
+    let (gateway, mut regions) = (sim.node("nyc9"), Regions::default());
+    regions.follow(sim.map());
+    let way_of = |id: &Object| {
+        (regions.holder(sim.map(), sim.site_of(gateway), &id.key), sim.registrar(&id.key))
+    };
+    let mut registers = overseas_ids(&sim, "far", 30_000);
+    let way = way_of(&registers[0]);
+    registers.retain(|id| way_of(id) == way);
+
+    let (mut first, mut next) = (ms(0), ms(0));
+    for register in &registers[..COUNT as usize] {
+        put(&mut sim, way.1.unwrap(), register, 1);
+        let times = [2, 3].map(|value| time_to_put(&mut sim, gateway, register, value));
+        (first, next) = (first + times[0] / COUNT, next + times[1] / COUNT);
+    }
+    assert!(first < next + ms(1), "{first:?}, and then {next:?}");
+    sim.finish();
+}
+
 #[test]
 fn cold_requests_pass_a_frozen_sibling_and_registrar_long_before_those_count_as_dead() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);

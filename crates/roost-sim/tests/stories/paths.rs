@@ -205,13 +205,26 @@ fn johannesburg() -> Topology {
     }
 }
 
-#[test]
-fn so_is_one_whose_every_call_would_take_two_relays_within_the_metro() {
-    let mut sale = Sale::in_world(7, johannesburg(), "jnb2", &["jnb1", "jnb4"]);
+fn sale_with_two_slow_links(gateways: &[&str]) -> Sale {
+    let mut sale = Sale::in_world(7, johannesburg(), "jnb2", gateways);
     sale.slow("jnb2", "jnb1");
     sale.slow("jnb2", "jnb4");
     sale.write(secs(1));
+    sale
+}
+
+#[test]
+fn so_is_one_whose_every_call_would_take_two_relays_within_the_metro() {
+    let mut sale = sale_with_two_slow_links(&["jnb1", "jnb4"]);
     assert!(!sale.is_led_from("jnb2"));
+    assert_eq!(sale.write(secs(2)).1, 0);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_is_one_of_whose_five_gateways_two_would_take_two_relays() {
+    let mut sale = sale_with_two_slow_links(&["jnb1", "jnb2", "jnb3", "jnb4", "jnb5"]);
+    assert!(!sale.is_led_from("jnb2"), "KNOWN BUG: a handover would spare under 5% of the calls");
     assert_eq!(sale.write(secs(2)).1, 0);
 }
 

@@ -216,22 +216,35 @@ fn an_id_that_was_handed_back_is_reserved_again_by_its_next_touch() {
     }
 }
 
-#[test]
-fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
+/// Reads so many ids in half a second, which must all be answered. Says how many that has reserved.
+fn scan_unborn_ids(count: usize) -> usize {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
     let [gateway, registrar] = ["nyc1", "lon2"].map(|site| sim.node(site));
     let ids = (0..).map(|n| Object::new(Class::Register, &format!("guess-{n}")));
     let ids: Vec<_> =
-        ids.filter(|it| sim.registrar(&it.key) == Some(registrar)).take(7000).collect();
+        ids.filter(|it| sim.registrar(&it.key) == Some(registrar)).take(count).collect();
     sim.demand_answers_but_from(&[]);
-    for batch in ids.chunks(70) {
+    for batch in ids.chunks(count / 100) {
         batch.iter().for_each(|id| _ = sim.begin(gateway, Ask::new(id, Call::Get)));
         sim.run_for(ms(5));
     }
     sim.run_for(secs(1));
     assert_eq!(sim.requests_in_flight(), 0);
-    let held = ids.iter().filter(|id| sim.owner(&id.key).is_some()).count();
+    ids.iter().filter(|id| sim.owner(&id.key).is_some()).count()
+}
+
+#[test]
+fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
+    let held = scan_unborn_ids(7000);
     assert!((5000..=5500).contains(&held), "{held} in half a second");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_scan_of_unborn_ids_reserves_only_a_thousand_at_once() {
+    let held = scan_unborn_ids(3000);
+    assert!(held >= 1000, "{held} in half a second");
+    assert!(held <= 1500, "KNOWN BUG: a scan passes for a sale's opening, and reserves {held}");
 }
 
 #[test]

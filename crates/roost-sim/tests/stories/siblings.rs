@@ -148,10 +148,10 @@ fn a_member_has_time_to_restart_if_no_spare_is_needed_for_a_near_quorum_or_would
 }
 
 /// Finishing checks that no answered write is lost, and that all members have the same rows.
-#[test]
-fn an_early_replacement_loses_nothing_whoever_fails_or_returns_at_any_step() {
+/// Gives the stages at which the faults fell: how many members there were, and if the sibling voted.
+fn disturb_an_early_replacement(delays_ms: impl Iterator<Item = u64>) -> Vec<(usize, bool)> {
     let mut stages = Vec::new();
-    for (nth, delay) in (1470..1770).step_by(15).enumerate() {
+    for (nth, delay) in delays_ms.enumerate() {
         let mut metro = Metro::new(4);
         metro.sim.set_copy_limits(Limits::default());
         metro.put_for(secs(1));
@@ -170,7 +170,22 @@ fn an_early_replacement_loses_nothing_whoever_fails_or_returns_at_any_step() {
         metro.finish();
     }
     stages.dedup();
+    stages
+}
+
+#[test]
+fn an_early_replacement_loses_nothing_whoever_fails_or_returns_at_any_step() {
+    let stages = disturb_an_early_replacement((1470..1770).step_by(15));
     assert_eq!(stages, [(5, false), (6, false), (6, true), (5, true)], "they must span the change");
+}
+
+#[test]
+fn nor_does_it_lose_anything_to_a_fault_shortly_before_or_after() {
+    for delays_ms in [(1100..2500).step_by(50), (1300..3000).step_by(100)] {
+        let stages = disturb_an_early_replacement(delays_ms);
+        let ends = (stages[0], stages[stages.len() - 1]);
+        assert_eq!(ends, ((5, false), (5, true)), "they must span the change");
+    }
 }
 
 #[test]

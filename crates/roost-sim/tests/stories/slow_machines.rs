@@ -155,4 +155,6 @@ fn a_node_that_was_replaced_in_all_its_shards_is_not_healthy_while_it_is_cut_off
     sim.mend_links();
     let is_healthy = |sim: &Sim| sim.core(node).is_some_and(|it| it.shards().healthy(it.context()));
     assert!(sim.run_until(secs(10), is_healthy));
+    sim.wait_until_healthy();
+    assert!(sim.core(node).is_some_and(|it| it.shards().readable().count() > 0), "it is no member");
 }
