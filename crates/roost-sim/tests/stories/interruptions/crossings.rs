@@ -206,11 +206,8 @@ fn interrupt(mut sim: Sim, interruption: Interruption, at: Duration) -> Sim {
         Interruption::LongMigration => deploy::<MigratedHall>(&mut sim, 2),
         Interruption::FailedMigration => deploy::<BrokenHall>(&mut sim, 2),
         Interruption::Rollback => deploy::<BareHall>(&mut sim, 2),
-        Interruption::Block => {
-            for method in ["note", "spare", "end", "bought", "printed"] {
-                sim.nodes().for_each(|id| sim.block(id, method));
-            }
-        }
+        // A node blocks one method at a time. Timers, messages, steps and writes all call this one.
+        Interruption::Block => sim.nodes().for_each(|id| sim.block(id, "note")),
         Interruption::Move => {
             let site = sim.site("nyc5");
             WORKS.into_iter().for_each(|it| _ = sim.begin_move(GATEWAY, &it.hall(), site));
