@@ -17,6 +17,7 @@ mod imports;
 mod key_set;
 mod layout;
 mod old_shapes;
+mod outdated;
 mod past_spans;
 mod proposals;
 mod proxies;

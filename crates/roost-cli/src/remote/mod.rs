@@ -40,6 +40,11 @@ pub fn require_recent(config: &ClusterConfig) -> Result<()> {
     Ok(())
 }
 
+/// A change was not recorded, since what it was built from has changed.
+#[derive(Debug, thiserror::Error)]
+#[error("something else has just changed the same thing, so this was not recorded; run it again")]
+pub struct Outdated;
+
 pub struct Remote {
     /// Its URL is that of a node that has answered.
     target: Target,
@@ -125,7 +130,7 @@ impl Remote {
     }
 
     /// Changes the configuration, and has every running node take that up. The others hear it from
-    /// their peers once they are back.
+    /// their peers once they are back. After [`Outdated`], `config` is the one to build it anew from.
     pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
         let mut proposal = Proposal { after: 0, change };
         let client = self.client()?;
@@ -133,8 +138,6 @@ impl Remote {
             proposal.after = self.config.change_count();
             match client.request(Method::PUT, "/v1/admin/amendments", &proposal).await {
                 Ok(()) => break,
-                // Nodes propose changes too, but never to anything that a command builds its change
-                // from.
                 Err(error) if error.refusal() == Some("overtaken") => {
                     let latest = self.agreed_config().await?;
                     let basis = |it: &ClusterConfig| {
@@ -142,6 +145,8 @@ impl Remote {
                     };
                     ensure!(basis(&latest) == basis(&self.config), error);
                     self.config = latest;
+                    let newer = self.config.changes_after(proposal.after);
+                    ensure!(!newer.iter().any(|it| proposal.change.is_outdated_by(it)), Outdated);
                 }
                 Err(error) => return Err(error.into()),
             }

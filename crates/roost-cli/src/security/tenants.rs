@@ -11,7 +11,7 @@ use roost_core::time::Timestamp;
 use super::withdrawal::{connect, withdraw};
 use crate::apps::class_names;
 use crate::output::{self, Table};
-use crate::remote::{Remote, Targeted};
+use crate::remote::{Outdated, Remote, Targeted};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -47,7 +47,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     let mut remote = connect(args.target, matches!(args.action, Action::Remove { .. })).await?;
     match args.action {
         Action::List => {}
-        Action::Set { name, requests_per_second, cpu_percent, compiled_in } => {
+        Action::Set { name, requests_per_second, cpu_percent, compiled_in } => loop {
             let has_option = requests_per_second.or(cpu_percent).is_some() || compiled_in.is_some();
             let old = if has_option { remote.config.quota_of(&name) } else { Quota::default() };
             let quota = Quota {
@@ -55,8 +55,11 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
                     .map_or(old.requests_per_second, |it| it.0.map(NonZeroU32::get)),
                 cpu_percent: cpu_percent.map_or(old.cpu_percent, |it| it.0),
             };
-            set(&mut remote, &name, quota, compiled_in).await?;
-        }
+            match set(&mut remote, &name, quota, compiled_in).await {
+                Err(error) if error.is::<Outdated>() => {}
+                done => break done?,
+            }
+        },
         Action::Remove { name } => {
             let is_there = remote.config.tenants.contains_key(&name);
             withdraw(&mut remote, ConfigChange::RemoveTenant(name), is_there).await?;

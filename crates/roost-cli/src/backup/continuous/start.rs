@@ -22,7 +22,7 @@ use crate::doubts::{Doubt, Doubts};
 use crate::operator::{hex, random_bytes};
 use crate::output::printable;
 use crate::remote::shipping::{Shipping, nodes_catch_up, time_of_all_writes};
-use crate::remote::{CALLS_AT_ONCE, Remote};
+use crate::remote::{CALLS_AT_ONCE, Outdated, Remote};
 use crate::status::Survey;
 
 const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
@@ -122,11 +122,16 @@ pub async fn start(mut remote: Remote, args: StartArgs, doubts: &Doubts) -> Resu
     let (reader, _) = keys.whole_reader(&store, remote.dir()).await?;
     let goes_on = old.as_ref().is_some_and(|old| old.store == store)
         && reader.has_run(remote.config.backup().number).await?;
+    let secret = plan.secret.clone();
     let change = match goes_on {
         true => BackupChange::Revise(plan),
         false => remote.config.start_of_run(plan, reader.last_run().await?),
     };
-    remote.propose(ConfigChange::Backup(change)).await?;
+    let proposed = remote.propose(ConfigChange::Backup(change)).await;
+    if proposed.as_ref().is_err_and(anyhow::Error::is::<Outdated>) {
+        set_secret(&remote, &secret, None).await?;
+    }
+    proposed?;
     if let Some(old) = old {
         set_secret(&remote, &old.secret, None).await?;
     }
