@@ -180,3 +180,31 @@ async fn a_tenant_that_is_added_again_keeps_the_quota_that_no_option_names() {
     let row = listed.lines().find(|it| it.starts_with("acme")).unwrap();
     assert_eq!(Vec::from_iter(row.split_whitespace()), ["acme", "500", "17", "no"]);
 }
+
+#[tokio::test]
+async fn two_commands_that_set_a_quota_each_at_once_both_count() {
+    let cluster = Cluster::dev().await;
+    for tenant in ["t1", "t2", "t3", "t4", "t5"] {
+        let commands = [("--cpu-percent", "17"), ("--requests-per-second", "500")]
+            .map(|(option, value)| ["tenant", "set", tenant, option, value]);
+        for ran in join_all(commands.iter().map(|it| cluster.roost(it))).await {
+            ran.ok();
+        }
+        let listed = cluster.roost(&["tenant", "list"]).await.ok();
+        let row = listed.lines().find(|it| it.starts_with(tenant)).unwrap();
+        assert_eq!(Vec::from_iter(row.split_whitespace()), [tenant, "500", "17", "no"]);
+    }
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_request_does_not_bring_a_removed_secret_back() {
+    let cluster = Cluster::dev().await;
+    let admin = cluster.admin("nyc1-0").await;
+    let path = |action| roost_node::admin::apps::path("default", action);
+    for (key, value) in [("set", Some("old")), ("remove", None), ("set", Some("old"))] {
+        let order = json!({"name": "KEY", "value": value});
+        admin.request_once::<()>(key, Method::PUT, &path("secret"), &order).await.unwrap();
+    }
+    let names: Vec<String> = admin.request(Method::PUT, &path("secret-names"), &()).await.unwrap();
+    assert_eq!(names, [""; 0]);
+}

@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Caller, DeployNumber};
 use tokio::time::timeout;
 
 use super::succession::{self, Succession};
-use super::{releases, require_addressee};
+use super::{once, releases, require_addressee};
 use crate::clock;
 use crate::control::allowances::MAX_CHANGE_BYTES;
 use crate::control::{Control, allowances, ledger, release_files, secrets};
@@ -95,7 +95,7 @@ pub(super) async fn serve(
         "change" => json(&change(node, tenant, parse(body)?, request.extensions().get()).await?),
         "report" => json(&report(node, tenant, parse(body)?).await),
         "log" => json(&read_log(node, tenant, parse(body)?).await),
-        "secret" => json(&secrets::set(node, tenant, parse(body)?).await?),
+        "secret" => json(&secrets::set(node, tenant, parse(body)?, once(request)?).await?),
         "secret-names" => json(&secrets::names(node, tenant).await?),
         _ => return Err(Problem::not_found()),
     })

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::fences::{FenceOrder, FencePlan};
 pub use self::reach::REACH_TIMEOUT;
 use crate::control::{
-    Control, NodeReport, blocks, bookmarks, catalog, drains, ids, key_sets, ledger, report,
+    Control, NodeReport, Once, blocks, bookmarks, catalog, drains, ids, key_sets, ledger, report,
     secrets, shipping,
 };
 use crate::reply::{Methods, Problem, Response, json, parse, unusable};
@@ -124,7 +124,7 @@ pub(crate) async fn serve(
             json(&shipping::check(parse(body)?).await?)
         }
         "/v1/admin/backup/secret" if methods.take(Method::PUT) => {
-            json(&secrets::set(node, SYSTEM_TENANT, parse(body)?).await?)
+            json(&secrets::set(node, SYSTEM_TENANT, parse(body)?, once(&request)?).await?)
         }
         "/v1/admin/backup/erasure" if methods.take(Method::PUT) => {
             json(&ledger::note_erasure(node, parse(body)?).await?)
@@ -232,6 +232,11 @@ pub(crate) async fn serve(
             .filter(|_| methods.take(Method::GET))
             .ok_or_else(|| methods.refusal())?,
     })
+}
+
+/// Only a request that needs them is refused for its key or its stamp.
+fn once(request: &http::Request<Bytes>) -> Result<Option<Once>, Problem> {
+    request.extensions().get::<Result<Once, Problem>>().cloned().transpose()
 }
 
 async fn charter(node: &Control) -> Response {

@@ -34,7 +34,7 @@ use std::ops::Deref;
 
 use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
-use roost_core::request::{Operation, Request};
+use roost_core::request::{IdempotencyKey, Operation, Request, SendTime};
 use roost_sdk::App;
 use roost_sdk::runtime::{Call, Caller};
 
@@ -122,6 +122,13 @@ pub(crate) fn own_request(object: ObjectKey, operation: Operation) -> Request {
     Request::new(object, operation, Caller::Itself)
 }
 
+/// The key and the stamp of an operator's request, by which an object knows a late copy of it.
+#[derive(Clone)]
+pub(crate) struct Once {
+    pub key: IdempotencyKey,
+    pub sent: SendTime,
+}
+
 /// Calls an object of Roost's own tenant.
 async fn call_own_object<R: serde::de::DeserializeOwned>(
     node: &Control,
@@ -131,7 +138,14 @@ async fn call_own_object<R: serde::de::DeserializeOwned>(
     args: serde_json::Value,
 ) -> Result<R, Problem> {
     let call = Call { method: method.to_owned(), args: args.to_string().into() };
-    let (result, _) = Problem::check(node.request(own_request(object, operation(call))).await)?;
+    result_of(node, own_request(object, operation(call))).await
+}
+
+async fn result_of<R: serde::de::DeserializeOwned>(
+    node: &Control,
+    request: Request,
+) -> Result<R, Problem> {
+    let (result, _) = Problem::check(node.request(request).await)?;
     serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
 }
 

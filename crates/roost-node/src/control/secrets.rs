@@ -9,14 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_config::SYSTEM_TENANT;
 use roost_core::ids::ObjectKey;
-use roost_core::request::Operation;
+use roost_core::request::{Operation, Request};
 use roost_sdk::runtime::Call;
 use roost_sdk::{Class, Key, Refusal, Secrets, State, Table, class};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::control::Control;
+use crate::control::{Control, Once};
 use crate::exec::tenant::KnownSecrets;
 use crate::reply::Problem;
 
@@ -63,7 +62,12 @@ pub struct SecretOrder {
     pub value: Option<String>,
 }
 
-pub(crate) async fn set(node: &Control, tenant: &str, order: SecretOrder) -> Result<(), Problem> {
+pub(crate) async fn set(
+    node: &Control,
+    tenant: &str,
+    order: SecretOrder,
+    once: Option<Once>,
+) -> Result<(), Problem> {
     let SecretOrder { name, value } = order;
     let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
     if !is_plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
@@ -74,7 +78,11 @@ pub(crate) async fn set(node: &Control, tenant: &str, order: SecretOrder) -> Res
         let detail = format!("a secret has at most {MAX_VALUE_BYTES} bytes");
         return Err(Problem::new(413, "too_large", detail));
     }
-    call(node, tenant, Operation::Write, "set", json!({"name": name, "value": value})).await
+    let args = json!({"name": name, "value": value}).to_string().into();
+    let write =
+        super::own_request(key(tenant)?, Operation::Write(Call { method: "set".into(), args }));
+    let (key, sent) = once.map(|it| (it.key, it.sent)).unzip();
+    super::result_of(node, Request { key, sent, ..write }).await
 }
 
 /// No call gives the values.
@@ -123,17 +131,7 @@ pub(crate) async fn read(
     node: &Control,
     tenant: &str,
 ) -> Result<BTreeMap<String, String>, Problem> {
-    call(node, tenant, Operation::Read, "all", json!({})).await
-}
-
-async fn call<R: DeserializeOwned>(
-    node: &Control,
-    tenant: &str,
-    operation: fn(Call) -> Operation,
-    method: &str,
-    args: Value,
-) -> Result<R, Problem> {
-    super::call_own_object(node, key(tenant)?, operation, method, args).await
+    super::call_own_object(node, key(tenant)?, Operation::Read, "all", json!({})).await
 }
 
 pub(crate) fn key(tenant: &str) -> Result<ObjectKey, Problem> {

@@ -18,7 +18,7 @@ use super::{
     access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
     stamps, visitors,
 };
-use crate::control::bookmarks;
+use crate::control::{Once, bookmarks};
 use crate::front::client::token::{Grant, Identity};
 use crate::front::client::{Account, Place, SMALL_BODY_BYTES, Visitor};
 use crate::front::{Front, metrics};
@@ -113,13 +113,26 @@ impl Exchange {
         std::mem::take(&mut self.head).to_request(body)
     }
 
-    /// With its caller among its extensions, since a deploy is recorded under their name.
+    /// With its caller among its extensions, since a deploy is recorded under their name, and its [`Once`].
     fn take_admin_request(&mut self, body: Bytes) -> Request<Bytes> {
+        let once = self.once().transpose();
         let mut request = self.take_request(body);
         if let Some(grant) = &self.grant {
             request.extensions_mut().insert(grant.identity.caller.clone());
         }
+        if let Some(once) = once {
+            request.extensions_mut().insert(once);
+        }
         request
+    }
+
+    fn once(&self) -> Result<Option<Once>, Problem> {
+        let Self { node, place, head, grant, .. } = self;
+        let text = head.text(Name::Key)?.map(String::from);
+        let key = call::idempotency_key(text, head.number(Name::Sequence)?)?;
+        let Some((key, grant)) = key.zip(grant.as_ref()) else { return Ok(None) };
+        let sent = stamps::sent(node, place, &grant.identity, stamps::stamp_in(head)?, true)?;
+        Ok(Some(Once { key, sent }))
     }
 
     /// `None` if the request needs a token and has none.
