@@ -73,7 +73,8 @@ impl Migrations<'_, '_> {
     /// As [`Self::leave_for_birth_site`], for a shard that is known to have this one's time.
     fn set_out(&mut self, object: &mut Object, shard: ShardId) -> bool {
         let is_moving = self.state.transfer(&object.key).is_some();
-        if object.header.placed || is_moving || self.txn.cx.clock.is_late() {
+        let stays = object.header.placed || self.is_held_by_remains(object);
+        if stays || is_moving || self.txn.cx.clock.is_late() {
             return true;
         }
         let destination = Destination::new(shard, MoveReason::Birth, &object.header);
@@ -132,7 +133,7 @@ impl Migrations<'_, '_> {
     }
 
     /// The hinted site, or else the one that the id names, or else the caller's. `None` if a person
-    /// has chosen, or an import will.
+    /// has chosen, an import will, or the id must stay with what a confined object has left.
     fn birthplace(&self, object: &Object, hints: BirthHints) -> Option<(SiteId, ShardId)> {
         assert!(!matches!(object.life, Life::Left(_)), "{:?} is placed after it left", object.key);
         let (map, key) = (&self.txn.cx.map, &object.key);
@@ -140,7 +141,9 @@ impl Migrations<'_, '_> {
         let choices = [hints.hint, named, hints.origin].into_iter().flatten();
         let mut places = choices.filter_map(|site| Some((site, shard_in(map, site, key, &[])?)));
         let is_decided = object.header.placed || object.header.importing && !hints.is_first;
-        places.next().filter(|_| !is_decided && !map.keeps_wide(key))
+        places
+            .next()
+            .filter(|_| !is_decided && !map.keeps_wide(key) && !self.is_held_by_remains(object))
     }
 
     fn is_worth_leaving_for(&self, site: SiteId) -> bool {

@@ -1,8 +1,8 @@
 //! Keeps a confinement in force for a shard until all that its object has left there is gone.
 //!
-//! An object that moves or is deleted leaves its answers, the record that carries its rows, and entries
-//! that a backup has yet to ship. A new member would be sent all of those. So the shard counts the
-//! confinement once more, under a row that says what it waits for, and any later leader ends it.
+//! An object that moves or is deleted leaves its answers, its unfinished work, the record that carries
+//! its rows, and entries that a backup has yet to ship. A new member would be sent all of those. So the shard
+//! counts the confinement once more, under a row that says what it waits for, and any later leader ends it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,19 +18,25 @@ use serde::{Deserialize, Serialize};
 use super::Migrations;
 use super::confinement::count_confinement;
 use crate::channel::outbox_row;
-use crate::rows::{GenerationId, LINGERING, OUTBOX, Presence, RowsExt, SHIPPING, Shipping};
+use crate::object::Object;
+use crate::rows::{
+    AWAITED, EFFECT, FAILED, GenerationId, HELD_MAIL, LINGERING, OUTBOX, Presence, RowsExt,
+    SHIPPING, Shipping, TASK, UNSENT, row,
+};
+use crate::tasks::decode_task;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// Keys last for many minutes.
-const REVIEW_KEYS_EVERY: Duration = Duration::from_secs(30);
+/// Keys last for many minutes, and failed work for days.
+const REVIEW_SELDOM: Duration = Duration::from_secs(30);
 const REVIEWS_AT_ONCE: usize = 64;
+const TASKS_LOOKED_AT: usize = 256;
 
 /// What one stay of an object has left.
 #[derive(Serialize, Deserialize)]
 struct Remains {
     sites: Vec<SiteId>,
     record: Option<(ShardId, ChannelSeq)>,
-    /// Set by the first review, since the turn that deletes an object is answered afterwards.
+    /// Set by the first review that finds no work, since the turn that deletes an object is answered afterwards.
     last: Option<LastRemains>,
 }
 
@@ -87,8 +93,12 @@ impl Migrations<'_, '_> {
         self.store_remains(key, &all);
     }
 
-    /// A deleted object would take the answers under its keys along, wherever it moved.
-    pub(super) fn lingers(&self, key: &ObjectKey) -> bool {
+    /// A deleted object would take its answers and its work along, with no confinement to say where.
+    pub(super) fn is_held_by_remains(&self, object: &Object) -> bool {
+        object.header.confined_to.is_empty() && self.lingers(&object.key)
+    }
+
+    fn lingers(&self, key: &ObjectKey) -> bool {
         self.state.lingering.wake_at().is_some()
             && self.txn.space(&LINGERING).get(key.as_bytes()).is_some()
     }
@@ -125,6 +135,11 @@ impl Migrations<'_, '_> {
         };
         let (mut left, mut pause, mut has_changed) = (Vec::new(), None, false);
         for mut remains in remains_of(&self.txn.space(&LINGERING), key) {
+            if remains.last.is_none() && self.has_work(key) {
+                pause = pause.or(Some(REVIEW_SELDOM));
+                left.push(remains);
+                continue;
+            }
             has_changed |= remains.last.is_none();
             let last = remains.last.get_or_insert_with(|| LastRemains {
                 attempt: self.attempts.of(key, None).last().map(|it| it.id),
@@ -144,7 +159,7 @@ impl Migrations<'_, '_> {
                 if has_answers || is_unsent || shipped.is_some_and(|it| it.index < last.entry) {
                     REVIEW_EVERY
                 } else if last.keys.iter().any(|it| keys.contains(it)) {
-                    REVIEW_KEYS_EVERY
+                    REVIEW_SELDOM
                 } else {
                     count_confinement(self.txn, &remains.sites, -1);
                     has_changed = true;
@@ -157,6 +172,16 @@ impl Migrations<'_, '_> {
             self.store_remains(key, &left);
         }
         pause
+    }
+
+    /// Work begets work, so that of the id's next use counts too. Timers end with a delete.
+    fn has_work(&self, key: &ObjectKey) -> bool {
+        let (rows, mail) = (self.txn.space(&key.into()), row(&[key.as_bytes(), &[0]]));
+        let tasks = rows.under(TASK, None, TASKS_LOOKED_AT);
+        [EFFECT, FAILED, UNSENT, AWAITED].iter().any(|kind| !rows.under(kind, None, 1).is_empty())
+            || !self.txn.space(&HELD_MAIL).under(&mail, None, 1).is_empty()
+            || tasks.len() == TASKS_LOOKED_AT
+            || tasks.iter().any(|(_, task)| !decode_task(task).0.0.is_timer())
     }
 
     fn store_remains(&mut self, key: &ObjectKey, all: &[Remains]) {

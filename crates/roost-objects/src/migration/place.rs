@@ -220,7 +220,7 @@ impl Migrations<'_, '_> {
         self.budget.lock().has_room_for_transfer()
             && !self.state.transfers.contains_key(&object.key)
             && !self.txn.cx.clock.is_late()
-            && (!object.header.confined_to.is_empty() || !self.lingers(&object.key))
+            && !self.is_held_by_remains(object)
     }
 
     /// `None` if the order must [wait](Self::park) for a move. It then follows the object, and is

@@ -7,8 +7,8 @@ use std::time::Duration;
 use roost_core::ids::{NodeId, ObjectKey, ShardId};
 use roost_core::request::{IdempotencyKey, Operation, Placement, Request};
 use roost_sdk::runtime::{Call, Direction, Rows};
-use roost_sdk::{App, Cell, State, class};
-use roost_sim::{Class, Object, Sim, object_key, plain_request, secs};
+use roost_sdk::{App, Cell, Effect, State, Turn, class, data};
+use roost_sim::{Class, Hazards, Object, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::deploy;
@@ -148,6 +148,22 @@ impl Wallet {
         self.card.set(&card);
         card
     }
+
+    pub fn pay(&mut self, turn: &mut Turn<Self>, card: String) {
+        self.card.set(&card);
+        turn.run(Payment { token: 1, card });
+    }
+}
+
+#[data]
+struct Payment {
+    token: u64,
+    card: String,
+}
+
+impl Effect for Payment {
+    const NAME: &'static str = "payment";
+    type Output = ();
 }
 
 /// The card has been the answer to a write with no key. London has the only spare sites.
@@ -250,6 +266,51 @@ fn the_keyed_answers_of_a_deleted_object_stay_inside_until_they_expire_or_an_ord
             assert!(!card_reaches_london(&mut sim));
         }
     }
+}
+
+#[test]
+fn the_next_caller_of_a_deleted_id_draws_none_of_its_answers_abroad() {
+    let keep = |card: &str| {
+        Operation::Write(Call {
+            method: "keep".into(),
+            args: json!({"card": card}).to_string().into(),
+        })
+    };
+    // The second is refused, and so leaves the id empty.
+    let refused = Operation::Write(Call { method: "keep".into(), args: "{}".into() });
+    let reached = [keep("another"), refused].map(|next_use| {
+        let (mut sim, wallet) = with_a_confined_wallet();
+        let (home, abroad) = (sim.node("nyc1"), sim.node("lon1"));
+        let key = Some(IdempotencyKey { text: "a key".into(), sequence: 0 });
+        answer(&mut sim, home, Request { key, ..plain_request(&wallet, keep(CARD)) })
+            .result
+            .unwrap();
+        delete(&mut sim, &wallet);
+        let birth_site = Some(sim.site("lon1"));
+        for _ in 0..5 {
+            answer(
+                &mut sim,
+                abroad,
+                Request { birth_site, ..plain_request(&wallet, next_use.clone()) },
+            );
+        }
+        card_reaches_london(&mut sim)
+    });
+    assert_eq!(reached, [false; 2]);
+}
+
+#[test]
+fn a_repair_copies_no_unfinished_effect_of_a_deleted_confined_object() {
+    let (mut sim, wallet) = with_a_confined_wallet();
+    let gateway = sim.node("nyc1");
+    sim.set_hazards(Hazards { failed_effect: 1.0, ..Hazards::default() });
+    write(&mut sim, gateway, &wallet, "pay", json!({"card": CARD}));
+    sim.run_for(secs(1));
+    delete(&mut sim, &wallet);
+    sim.run_for(secs(20));
+    assert!(stores_the_card(&sim, sim.owner(&wallet).unwrap()), "the effect has ended");
+    sim.crash(sim.node("nyc5"));
+    assert!(!card_reaches_london(&mut sim));
 }
 
 #[test]
