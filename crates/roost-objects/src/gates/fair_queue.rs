@@ -4,6 +4,9 @@
 //! While nobody waits long it is a plain queue, which costs a request nothing. Otherwise it is
 //! split into a queue for each flow, and these are served by deficit round robin, as in FQ-CoDel. A
 //! flow's own requests always keep their order.
+//!
+//! Gateways' renewals of presence go first after each turn. They are few, and if a crowd could keep them
+//! out, the object would take everybody who is present to have left.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +17,7 @@ use roost_types::collections::Map;
 use roost_types::prefetch::prefetch_whole;
 use roost_types::request::{Delivery, Flow};
 use roost_types::time::Instant;
+use roost_types::wire::broadcast::is_renewer;
 use smallvec::SmallVec;
 
 use super::deferred::Deferred;
@@ -72,6 +76,8 @@ struct Split {
     /// because they are too many, and they share one shedder.
     newcomers: usize,
     newcomers_shedder: Shedder<Instant>,
+    /// The flow of the renewals of presence, once one has come.
+    renewals: Option<Flow>,
 }
 
 #[derive(Default)]
@@ -188,7 +194,7 @@ impl FairQueue {
 
     /// Takes a request that is to be refused: from the flow that `arrival` is about to join, or
     /// else from the front. Time before `held_until` was spent behind timers, and is no overload.
-    /// One of a high priority is refused only after the longest wait.
+    /// A renewal, or one of a high priority, is refused only after the longest wait.
     pub fn pop_late(
         &mut self,
         (now, held_until): (Instant, Instant),
@@ -225,6 +231,7 @@ impl FairQueue {
         self.reading.retain(|reading| *reading != flow);
         if let Some(split) = &mut self.split {
             split.charge(flow, took);
+            split.put_renewals_first();
             self.join_if_empty();
         }
     }
@@ -259,7 +266,11 @@ fn pop_first(queue: &mut VecDeque<WaitingRequest>) -> Option<WaitingRequest> {
 
 impl Split {
     fn push(&mut self, waiting: WaitingRequest) {
-        let flow = waiting.delivery.request.flow();
+        let request = &waiting.delivery.request;
+        let flow = request.flow();
+        if is_renewer(&request.caller) && request.operation.writes() {
+            self.renewals = Some(flow);
+        }
         let queue = self.flows.entry(flow).or_insert_with(|| {
             self.round.push_back(flow);
             self.newcomers += 1;
@@ -278,6 +289,16 @@ impl Split {
             self.charge(flow, Duration::ZERO);
         }
         Some(waiting)
+    }
+
+    /// Only after a turn, since at the front of a queue that stands they would hide an operator's order.
+    fn put_renewals_first(&mut self) {
+        let Some(flow) = self.renewals else { return };
+        if let Some(queue) = self.flows.get_mut(&flow).filter(|it| !it.waiting.is_empty()) {
+            queue.debt = Duration::ZERO;
+            self.round.retain(|other| *other != flow);
+            self.round.push_front(flow);
+        }
     }
 
     /// The flow is no newcomer after this.
@@ -308,6 +329,7 @@ impl Split {
             true => (&mut self.newcomers_shedder, Excess::OfAll),
             false => (&mut queue.shedder, Excess::OfFlow),
         };
+        let is_high = |it: &Delivery| is_renewer(&it.request.caller) || is_high(it);
         if now - since >= LONGEST_WAIT_IN_ALL {
             // Nothing is being served, so only this lets an operator's order come to the front.
             queue.debt += QUANTUM;
@@ -356,6 +378,7 @@ mod tests {
     use roost_api::runtime::Caller;
     use roost_types::ids::{NodeId, ObjectKey};
     use roost_types::request::{Operation, ReplyTo, Request};
+    use roost_types::wire::broadcast::renewer;
 
     use super::*;
 
@@ -370,14 +393,20 @@ mod tests {
     }
 
     fn user_of(waiting: &WaitingRequest) -> String {
-        let Caller::User(name) = &waiting.delivery.request.caller else { unreachable!() };
+        let (Caller::User(name) | Caller::Server(name)) = &waiting.delivery.request.caller else {
+            unreachable!()
+        };
         name.clone()
     }
 
     impl Server {
         fn ask(&mut self, user: &str) {
+            self.ask_as(Caller::User(user.to_owned()));
+        }
+
+        fn ask_as(&mut self, caller: Caller) {
             let object = ObjectKey::new("t", "chat", "c").unwrap();
-            let request = Request::new(object, Operation::Delete, Caller::User(user.to_owned()));
+            let request = Request::new(object, Operation::Delete, caller);
             let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 });
             self.shed(Some(&delivery));
             self.queue.push(WaitingRequest {
@@ -468,6 +497,19 @@ mod tests {
             server.now = server.now + MS;
         }
         assert!(paid == 10 && server.refused.len() > 5000, "{paid} were served");
+    }
+
+    #[test]
+    fn every_gateways_renewal_passes_a_crowd() {
+        let (mut server, mut renewed) = (Server::default(), 0);
+        for tick in 0..400 {
+            (0..20).for_each(|nth| server.ask(&format!("user{}", 20 * tick + nth)));
+            if tick % 40 == 20 {
+                (0..5).for_each(|_| server.ask_as(renewer()));
+            }
+            renewed += u32::from(server.serve(|_| 40 * MS).is_some_and(|it| it == "~renewer"));
+        }
+        assert!(renewed == 50 && server.refused.len() > 5000, "{renewed} were served");
     }
 
     #[test]

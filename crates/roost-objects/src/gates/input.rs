@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use roost_raft::RollCall;
 use roost_types::request::{Delivery, ReplyTo, Via};
 use roost_types::time::Instant;
+use roost_types::wire::broadcast::is_renewer;
 
 use super::fair_queue::{Excess, FairQueue, LONGEST_WAIT, WaitingRequest};
 use super::large_bodies::{LargeBodies, is_large};
@@ -133,6 +134,7 @@ impl InputGate {
         }
         let (quarters, excess) = match (of_object, of_flow) {
             (..SHORT_QUEUE, _) => (4, Excess::OfAll),
+            _ if is_renewer(&delivery.request.caller) => (4, Excess::OfAll),
             (_, ..SHORT_QUEUE) => (3, Excess::OfAll),
             _ => (2, Excess::OfFlow),
         };

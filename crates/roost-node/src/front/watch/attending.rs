@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_core::time::Instant;
-use roost_core::wire::broadcast::renewer;
 use roost_process::random::random;
 use roost_sdk::presence::{Lease, Step};
 use roost_sdk::{Claims, Outcome};
@@ -21,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::feed::Feed;
-use super::gateway::Gateway;
+use super::gateway::{Gateway, renewal};
 use super::newcomers::Newcomers;
 use crate::clock;
 
@@ -99,8 +98,8 @@ async fn renew(node: impl Gateway, all: Arc<Leases>, object: ObjectKey, lease: W
         sleep(RENEW_AFTER.saturating_sub(clock::instant() - renewed_at).max(RETRY_AFTER)).await;
         let Some(lease) = lease.upgrade() else { break };
         let (terms, asked_at) = (lease.borrow().terms(), clock::instant());
-        let renewal = Operation::Write(Step::Renew(terms).call());
-        let since = ask(&node, Request::new(object.clone(), renewal, renewer())).await;
+        let step = Operation::Write(Step::Renew(terms).call());
+        let since = ask(&node, renewal(object.clone(), step)).await;
         update(&lease, terms.name, |state| {
             if let Some(Ok(since)) = since {
                 (state.since, renewed_at) = (state.since.max(since), asked_at);

@@ -14,15 +14,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, ShardId, Term};
 use roost_core::io::{Broadcast, LISTENING_LASTS, Watch};
-use roost_core::request::{Operation, Request};
-use roost_core::wire::broadcast::{LastBatch, renewer};
+use roost_core::request::Operation;
+use roost_core::wire::broadcast::LastBatch;
 use roost_sdk::runtime::DeployNumber;
 use tokio::sync::mpsc::{self, Sender};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
 
 use super::feed::Feed;
-use super::gateway::Gateway;
+use super::gateway::{self, Gateway};
 use crate::clock;
 
 /// Events are missed for up to this long once a new owner has followed one that died.
@@ -83,7 +83,7 @@ async fn relay(
         feed.newcomers.pause(served, pause).await;
         let Watch { object, call, .. } = Watch::clone(&feed.watch);
         let (arrived, asked_at) = (feed.newcomers.arrived(), clock::instant());
-        let response = node.call(Request::new(object, Operation::Read(call), renewer())).await;
+        let response = node.call(gateway::renewal(object, Operation::Read(call))).await;
         (arrived, asked_at, response.answer.ok().and_then(|answer| answer.result.ok()))
     };
     let mut renewal = Box::pin(renew_after(0, Duration::ZERO));
@@ -216,7 +216,7 @@ impl RecentEvents {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use roost_core::request::{Answer, Response};
+    use roost_core::request::{Answer, Request, Response};
     use roost_sdk::Events;
     use roost_sdk::runtime::{Call, Caller};
     use serde_json::Value;
