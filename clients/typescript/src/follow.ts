@@ -17,6 +17,8 @@ export interface ListPage<Value> {
 export interface Pages<Value> {
   ends: AsyncIterable<Answer<ListPage<Value>>>;
   read(from: number, snapshot: boolean): Promise<Answer<ListPage<Value>>>;
+  /** Keeps the status true while a page is awaited. */
+  waitFor<Result>(read: () => Promise<Result>): Promise<Result>;
   signal: AbortSignal | undefined;
 }
 
@@ -33,7 +35,9 @@ export async function* entriesFrom<Value>(
     do {
       let page: ListPage<Value> | undefined = end;
       // A list that is too short may only be stale, so then the owner is asked.
-      if (markBefore(end, next) === undefined) page = await read(pages, next, next < end.length);
+      if (markBefore(end, next) === undefined) {
+        page = await pages.waitFor(() => read(pages, next, next < end.length));
+      }
       if (page === undefined) return;
       const before = markBefore(page, next);
       lastMark ??= before;

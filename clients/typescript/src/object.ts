@@ -129,7 +129,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], WatchOptions>
   ): AsyncGenerator<Answer<Class[Name]["result"]>, void> {
-    return this.#watch(new Call(this.#target, method, args), options);
+    return this.#watch(new Call(this.#target, method, args), options).answers();
   }
 
   /**
@@ -149,8 +149,10 @@ export class ObjectHandle<Class extends Methods<Class>> {
     // Later pages are of the same list even if the caller changes its arguments.
     const others = readJson(writeJson(rest)) as object;
     const page = (from?: number) => new Call(this.#target, method, { ...others, from });
+    const end = this.#watch(page(), options);
     return entriesFrom(from as number, {
-      ends: this.#watch(page(), options) as AsyncIterable<Page>,
+      ends: end.answers() as AsyncIterable<Page>,
+      waitFor: (read) => end.waitFor(read),
       read: (from, snapshot) => this.#read(page(from), snapshot, signal) as Promise<Page>,
       signal,
     });
@@ -195,7 +197,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
       ...own,
     };
     const checked = { onStatus: optional("onStatus", "function", onStatus), signal };
-    return new Watch(subject, sockets, checked).answers();
+    return new Watch(subject, sockets, checked);
   }
 
   /** A watch that stands outside the session, and what stops it. */
@@ -213,7 +215,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
       call,
       { ...options, signal },
       { needsSocket: true, read, floor: () => 0, saw: () => {} },
-    );
+    ).answers();
     return [answers as AsyncGenerator<Answer<Result>, void>, stop] as const;
   }
 

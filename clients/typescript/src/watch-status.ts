@@ -15,8 +15,8 @@ const LOOK_EVERY_MS = 100;
 
 type Timer = ReturnType<typeof setTimeout>;
 
-/** The feed brings no news, or only news that the session has already overtaken. */
-type Doubt = "unfed" | "behind";
+/** The feed brings no news, or only news that the session has overtaken, or a list's page is late. */
+type Doubt = "unfed" | "behind" | "unread";
 
 export class StatusReporter {
   /** Those that have a proof, with its moment. They share one timer. */

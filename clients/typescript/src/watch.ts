@@ -70,6 +70,14 @@ export class Watch {
     this.#status = new StatusReporter(onStatus && tell);
   }
 
+  /** For a read that an answer is of no use without. The watch is stalled if that takes long. */
+  async waitFor<Result>(read: () => Promise<Result>): Promise<Result> {
+    this.#status.raiseSoon("unread");
+    const result = await read();
+    if (result !== undefined) this.#status.clear("unread");
+    return result;
+  }
+
   async *answers(): AsyncGenerator<Answer, void> {
     if (this.#signal?.aborted) return;
     const end = () => this.#end();

@@ -108,6 +108,29 @@ test("a follower keeps the arguments that it was given", LIMIT, async (t) => {
   assert.equal(urls.at(-1), '/v1/objects/log/a/page?roost-args={"of":{"team":"red"},"from":0}');
 });
 
+test("a follower is stalled while it cannot read a page", LIMIT, async (t) => {
+  const entries = ["a", "b"].map((value, position) => ({ position, mark: position + 1, value }));
+  let isRefused = true;
+  const gateway = await watchedGateway(t, (response) => {
+    const start = decodeURIComponent(response.req.url ?? "").includes("from") ? 0 : 1;
+    const page = answer({ length: 2, previous: start, entries: entries.slice(start) }, 1);
+    (start === 0 && isRefused ? problem(429, "not_applied") : page)(response);
+  });
+  gateway.sockets.on("connection", (socket) => {
+    socket.on("message", (data) => {
+      const { id, op } = JSON.parse(String(data));
+      if (op === "ping") socket.send(JSON.stringify({ id, result: null }));
+    });
+  });
+  const statuses: string[] = [];
+  const options = { signal: t.signal, onStatus: (status: string) => statuses.push(status) };
+  const first = logAt(gateway).follow("page", {}, options).next();
+  await until(t, () => statuses.includes("stalled"));
+  isRefused = false;
+  assert.deepEqual((await first).value, { position: 0, value: "a" });
+  await until(t, () => statuses.at(-1) === "current");
+});
+
 test("a watch of an unborn object names its version, so that pongs wait", LIMIT, async (t) => {
   const gateway = await watchedGateway(t, answer(null, 0));
   follow(t, logAt(gateway));

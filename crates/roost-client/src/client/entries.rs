@@ -1,12 +1,15 @@
 //! Follows a list: watches its end, and reads whatever lies between that and the last entry given.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 
 use roost_sdk::{ListEntry, ListPage};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use tokio::time::{Instant, timeout_at};
 
 use super::StatusReceiver;
+use super::follower::STALLED_AFTER;
 use crate::{Error, Outcome, Problem, Watch};
 
 /// The entries of a list, each once and in order.
@@ -18,6 +21,8 @@ pub struct Entries<T> {
     mark: Option<u32>,
     ready: VecDeque<ListEntry<T>>,
     source: PageSource,
+    /// Since when a page has been asked for, through failed and dropped reads.
+    wanted_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +35,14 @@ enum PageSource {
 
 impl<T: DeserializeOwned> Entries<T> {
     pub(super) fn new(end: Watch<ListPage<T>>, from: i64) -> Self {
-        Self { end, next: from, mark: None, ready: VecDeque::new(), source: PageSource::End }
+        Self {
+            end,
+            next: from,
+            mark: None,
+            ready: VecDeque::new(),
+            source: PageSource::End,
+            wanted_since: None,
+        }
     }
 
     /// Waits for the next entry. After an error, calling this again goes on, unless its code is
@@ -42,15 +54,33 @@ impl<T: DeserializeOwned> Entries<T> {
             }
             let page = match self.source {
                 PageSource::End => self.end.next().await?.result,
-                PageSource::Copy | PageSource::Owner => self.read().await?,
+                PageSource::Copy | PageSource::Owner => self.read_or_stall().await?,
             };
             self.take(page)?;
         }
     }
 
-    /// As [`Watch::status`].
+    /// As [`Watch::status`]. It is also stalled while it cannot read entries that it knows of.
     pub fn status(&self) -> StatusReceiver {
         self.end.status()
+    }
+
+    async fn read_or_stall(&mut self) -> Result<ListPage<T>, Error> {
+        let stalls_at = *self.wanted_since.get_or_insert_with(Instant::now) + STALLED_AFTER;
+        let mailbox = self.end.mailbox().clone();
+        let page = {
+            let mut read = pin!(self.read());
+            match timeout_at(stalls_at, &mut read).await {
+                Ok(page) => page,
+                Err(_) => {
+                    mailbox.set_lacks_page(true);
+                    read.await
+                }
+            }
+        };
+        mailbox.set_lacks_page(page.is_err());
+        self.wanted_since.take_if(|_| page.is_ok());
+        page
     }
 
     async fn read(&mut self) -> Result<ListPage<T>, Error> {
@@ -108,4 +138,30 @@ fn replaced() -> Error {
         retry_after: None,
         elsewhere: None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::moment::Moment;
+    use crate::{Client, WatchStatus};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_whose_page_does_not_come_is_stalled_though_its_watch_is_fed() {
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", silent.local_addr().unwrap());
+        let client = Client::builder([url]).build().unwrap();
+        let mut entries = client.object("room", "r").follow::<()>("log", &(), 0).unwrap();
+        entries.take(ListPage { length: 100, previous: 1, entries: Vec::new() }).unwrap();
+        let mailbox = entries.end.mailbox().clone();
+        mailbox.on_fed(1, Err(replaced()), false);
+        for status in [WatchStatus::Current, WatchStatus::Stalled] {
+            assert!(timeout(STALLED_AFTER * 3 / 4, entries.next()).await.is_err());
+            mailbox.set_proof(Some(Moment::now()));
+            assert_eq!(*entries.status().borrow(), status);
+        }
+    }
 }

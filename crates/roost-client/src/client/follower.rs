@@ -25,7 +25,7 @@ const RECONNECT_GAP: Duration = Duration::from_millis(250);
 /// A feed lags writes by less than this, so an answer that is behind is usually soon replaced.
 const CATCH_UP_AFTER: Duration = Duration::from_millis(250);
 /// A watch that has been behind its session for this long is as stale as a snapshot may be.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
+pub(super) const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// A gateway ends a visit's stream after three times as long.
 const RENEW_AFTER: Duration = Duration::from_secs(15);
 

@@ -43,6 +43,8 @@ struct Contents {
     /// Since when the session has overtaken every answer.
     behind_since: Option<Instant>,
     is_long_behind: bool,
+    /// A follower has long been without a page that lies before the answer.
+    lacks_page: bool,
     losses: u64,
     /// Of the answer at `highest`.
     is_error: bool,
@@ -62,7 +64,7 @@ impl Contents {
     fn status(&self) -> WatchStatus {
         let is_unproved = self.feed == WatchStatus::Current && !self.is_proved();
         let is_turned_away = self.is_error && self.stalls_on_errors;
-        if is_unproved || is_turned_away || self.is_long_behind {
+        if is_unproved || is_turned_away || self.is_long_behind || self.lacks_page {
             WatchStatus::Stalled
         } else {
             self.feed
@@ -177,6 +179,10 @@ impl Mailbox {
 
     pub fn on_long_behind(&self, since: Instant) {
         self.change(|contents| contents.is_long_behind |= contents.behind_since == Some(since));
+    }
+
+    pub fn set_lacks_page(&self, lacks_page: bool) {
+        self.change(|contents| contents.lacks_page = lacks_page);
     }
 
     pub fn status(self: &Arc<Self>) -> StatusReceiver {

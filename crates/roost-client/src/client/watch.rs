@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::follower::Follower;
+use super::mailbox::Mailbox;
 use super::status::StatusReceiver;
 use crate::call::ObjectKey;
 use crate::{Client, Error, Object, Reply};
@@ -49,6 +50,10 @@ impl<R: DeserializeOwned> Watch<R> {
         self.follower.mailbox.stall_on_errors();
         self.follower.lacks_floor.store(false, Relaxed);
         self
+    }
+
+    pub(super) fn mailbox(&self) -> &Arc<Mailbox> {
+        &self.follower.mailbox
     }
 
     /// Its object, method and arguments.
