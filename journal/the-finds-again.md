@@ -62,7 +62,7 @@ That the load caused these is likely, and not proved.
 | `history/known-RA3-…` | Assumed: "Two nodes that were declared lost… do not run on beside two whole folders" |
 | `history/known-DP2-…` | Assumed: "No two visitors without a token send the same key" |
 | `history/known-DH2-…` | [Progress](../docs/reference/guarantees.md#progress): "two crashes beside a dead site stop a shard" |
-| `history/known-DH5-…` | [Known](../docs/known-issues.md#failover-and-recovery): "A failover can take over 5 s if disks take 0.5 s to sync". It took 10.5 s |
+| `history/known-DH5-…` | [Known](../README.md#failover-and-recovery): "A failover can take over 5 s if disks take 0.5 s to sync". It took 10.5 s |
 
 ## Proves nothing
 
