@@ -157,6 +157,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
 | [trying-the-new-threads](trying-the-new-threads.md) | What a model that wrote none of the new threads found on real processes |
+| [testers-of-0-6](testers-of-0-6.md) | What model testers ran for 0.6.0, what held, and their leads. [Their changes to the outside checker](patches/outside-checker-routes.patch) |
 | [the-last-check](the-last-check.md) | What a model found when it judged clients' records on this release, and what it left out |
 | [the-finds-again](the-finds-again.md) | How 268 scripts of earlier model testers stand on this release |
 | [trying-placement-and-copies](trying-placement-and-copies.md) | What a model found in joined reads, copies, restarts with no audit and rolling upgrades |
