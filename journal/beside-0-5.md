@@ -31,9 +31,10 @@ The hour for which an unsure ask counted is deleted. Tests: `so_does_one_that_fe
 | Option | Verdict |
 |---|---|
 | Keep the review in `finish-upgrade` | Users with `role: server` are servers until then, and a run that is cut short after the raise leaves no sign that the review is owed |
-| **Take the right at the skip** | Built. `upgrade-folder` names each key, and `roost key set --servers yes` gives the right back. The review, its doubt and `finish-upgrade --servers` are deleted |
+| Take the right at the skip, so that the key signs for users only | Built first, and wrong. A model tester showed a server's keyed write applied twice: its repeat after the stop ran as a user, who has other keys |
+| **Refuse until an operator has said** | Built. A token of an unreviewed key with `role: server` gets 503, and `finish-upgrade` is refused until `roost key set --servers` has named each key. The doubt and `finish-upgrade --servers` are deleted |
 
-A folder that is behind applies old changes after its skip, so the rule also runs whenever a key is added in that state. A new key for servers, and a new tenant, are refused until `finish-upgrade`, since their changes would be applied as an old release's. Test: `a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so`.
+A new tenant is refused until `finish-upgrade`, since its change would be applied as an old release's. Test: `a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so`.
 
 ## Also found
 

@@ -1,9 +1,11 @@
-# After `upgrade-folder`, a server's keyed write applies twice
+# After a stop and start, a server's keyed write applied twice
 
-**Open.** A model tester found it, on real processes of 0.4.0 and a build of 0.6.0.
+**Who found it.** A model tester, on real processes, within an hour of the change that brought it. No release has it.
 
-**How to show it.** On 0.4.0, a tenant's server buys a seat under an idempotency key, by a method that also admits users. Upgrade by a stop and start, and repeat the call with the same token and key before `roost key set --servers yes`. It buys a second seat, as a user. A repeat after that command gets the first. It showed in 2 runs of 2.
+**How it showed.** A tenant's server bought a seat under 0.4.0 with an idempotency key. After `roost upgrade-folder` it repeated the call with the same token and key, and got a second seat.
 
-**Cause.** [The skip takes the right to sign for servers](../beside-0-5.md#keys) from each key, and `grant_by` then ignores `role: server`, where it could refuse. Idempotency keys belong to a caller, and the caller has changed.
+**Cause.** The skip made every tenant's key sign for users only, so that no user's `role` claim could make a server. The server's token then named a user, and idempotency keys belong to their caller.
 
-**A fix to try.** Refuse such a token retryably until its key is reviewed, or give `upgrade-folder` a `--servers`.
+**Fix.** The node cannot know whom such a token names, so it answers 503 until an operator has reviewed the key. [beside-0-5](../beside-0-5.md#keys) has the options.
+
+**Test.** `a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so`.

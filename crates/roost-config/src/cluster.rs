@@ -281,7 +281,6 @@ impl ClusterConfig {
     /// For a stopped node of a cluster that is too old to agree on this as a change.
     pub fn skip_to_oldest_wire_version(&mut self) {
         Arc::make_mut(&mut self.map).skip_to_oldest_wire_version();
-        self.limit_unreviewed_keys();
         self.format = ConfigFormat::of(&self.map);
     }
 
@@ -486,10 +485,7 @@ impl ClusterConfig {
                 super::tls::roots(authorities)?;
                 self.authorities.clone_from(authorities);
             }
-            ConfigChange::AddTokenKey(key) => {
-                self.add_token_key(key)?;
-                self.limit_unreviewed_keys();
-            }
+            ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
             ConfigChange::AddKeySet(set) => self.add_key_set(set)?,
             ConfigChange::RemoveKeySet { tenant, url } => self.remove_key_set(tenant, url)?,

@@ -4,9 +4,10 @@
 //! change belongs here. The ledger takes a change only right after those that it was checked against.
 
 use anyhow::{Result, bail, ensure};
+use roost_core::cluster::MapChange;
 
 use super::class_names::belongs_to_nodes;
-use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenKey, TokenSource};
+use super::{AppChange, ClusterConfig, ConfigChange, TenantApp, TokenSource};
 
 impl ClusterConfig {
     /// The configuration as a new change would leave it. Fails if the cluster must not record it.
@@ -22,12 +23,16 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => {
                 self.check_app_change(tenant, change, &next.apps[tenant])?
             }
-            // These are still applied as the skipped releases applied them.
-            ConfigChange::AddTokenKey(TokenKey { tenant: Some(_), users_only: false, .. })
-                if self.map.has_skipped_0_5() =>
-            {
-                bail!("a new key for servers must wait for `roost finish-upgrade`")
+            ConfigChange::Map(MapChange::RaiseWireVersion(_)) => {
+                let keys = self.token_keys.iter().filter(|key| self.awaits_review(key));
+                let ids = Vec::from_iter(keys.map(|key| &key.id));
+                ensure!(
+                    ids.is_empty(),
+                    "say first whether each of the keys {ids:?} signs for servers, with \
+                     `roost key set ID --servers yes` or `no`"
+                )
             }
+            // It would still be applied as the skipped releases applied it.
             ConfigChange::SetTenant { name, .. }
                 if self.map.has_skipped_0_5() && !self.tenants.contains_key(name) =>
             {

@@ -21,18 +21,13 @@ impl TokenKey {
 
 impl ClusterConfig {
     /// Before 0.5.0 every tenant's key signed for servers, so any user with the claim `role: server` was
-    /// one. After a skip, a key keeps that right only if an operator has said so.
-    pub(super) fn limit_unreviewed_keys(&mut self) {
-        if self.map.skipped_from.is_none() || !self.map.has_skipped_0_5() {
-            return;
-        }
-        let reviewed = Vec::from_iter(self.changes_after(0).iter().filter_map(|it| match it {
-            ConfigChange::LimitTokenKey { id, .. } => Some(id.clone()),
-            _ => None,
-        }));
-        for key in self.token_keys.iter_mut().filter(|key| key.tenant.is_some()) {
-            key.users_only |= !reviewed.contains(&key.id);
-        }
+    /// one. After a skip, nobody knows whom such a token names until an operator has said so.
+    pub fn awaits_review(&self, key: &TokenKey) -> bool {
+        let reviews = |it: &ConfigChange| matches!(it, ConfigChange::LimitTokenKey { id, .. } if *id == key.id);
+        self.map.has_skipped_0_5()
+            && key.tenant.is_some()
+            && !key.users_only
+            && !self.changes_after(0).iter().any(reviews)
     }
 
     pub(super) fn limit_token_key(&mut self, id: &str, users_only: bool) -> anyhow::Result<()> {

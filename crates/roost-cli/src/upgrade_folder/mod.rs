@@ -119,10 +119,10 @@ impl StoppedNode {
             lines.push(format!("The app of `{tenant}` will get 503, since {OldSdk}."));
         }
         for key in &self.config.token_keys {
-            if key.tenant.is_some() {
+            if self.config.awaits_review(key) {
                 lines.push(format!(
-                    "The key {0:?} will sign for users only. If servers rely on it, run \
-                     `roost key set {0:?} --servers yes` after the start.",
+                    "Servers' tokens of the key {0:?} will get 503 until you run \
+                     `roost key set {0:?} --servers yes`, or `no` if it signs for users only.",
                     key.id
                 ));
             }

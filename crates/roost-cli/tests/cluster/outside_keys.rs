@@ -25,13 +25,17 @@ impl Service {
         cluster.roost(&line).await.failure()
     }
 
-    /// The statuses of a read that is open to users, and of one that is for servers.
-    async fn statuses(&self, cluster: &mut Cluster, mut claims: Value) -> [u16; 2] {
+    fn sign_in(&self, cluster: &mut Cluster, mut claims: Value) {
         (claims["sub"], claims["aud"], claims["exp"]) = ("ann".into(), "roost".into(), 1e10.into());
         let parts = [json!({"alg": "EdDSA", "kid": self.0}), claims];
         let signed = parts.map(|it| URL_SAFE_NO_PAD.encode(it.to_string())).join(".");
         let signature = URL_SAFE_NO_PAD.encode(self.1.sign(signed.as_bytes()).unwrap());
         cluster.target.token = Some(format!("{signed}.{signature}"));
+    }
+
+    /// The statuses of a read that is open to users, and of one that is for servers.
+    async fn statuses(&self, cluster: &mut Cluster, claims: Value) -> [u16; 2] {
+        self.sign_in(cluster, claims);
         let client = cluster.client(NYC[1]);
         let hall = client.object("seatmap", "hall");
         let status = async |method| match hall.read::<Value>(method, &()).await {
@@ -82,7 +86,7 @@ async fn a_sign_in_services_own_claims_give_no_right_and_shut_nobody_out() {
 async fn a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so() {
     let mut cluster = Cluster::production().await;
     make_hall(&cluster).await;
-    let [own, outside, late] = ["own", "sso", "late"].map(Service::new);
+    let [own, outside] = ["own", "sso"].map(Service::new);
     for service in [&own, &outside] {
         assert_eq!(service.register(&cluster, &["--servers"]).await, None);
     }
@@ -100,10 +104,16 @@ async fn a_key_of_0_4_goes_on_signing_for_servers_only_once_an_operator_says_so(
     cluster.until_healthy(&NYC).await;
 
     let server = || json!({"role": "server"});
-    assert_eq!(outside.statuses(&mut cluster, server()).await, AS_USER);
+    // As a user, a server that repeats a keyed write would have it applied again.
+    own.sign_in(&mut cluster, server());
+    let client = cluster.strict_client(NYC[1]);
+    let refusal = client.object("seatmap", "hall").read::<Value>("counts", &()).await.unwrap_err();
+    assert!(refusal.problem().unwrap().detail.contains("signs for servers"), "{refusal}");
+    assert_eq!(outside.statuses(&mut cluster, json!({})).await, AS_USER);
     cluster.roost(&["key", "set", "own", "--servers", "yes"]).await.ok();
-    assert!(late.register(&cluster, &["--servers"]).await.unwrap().contains("finish-upgrade"));
-    assert_eq!(late.register(&cluster, &[]).await, None);
+    let refusal = cluster.roost(&["finish-upgrade"]).await.error();
+    assert!(refusal.contains("sso") && !refusal.contains("own"), "{refusal}");
+    cluster.roost(&["key", "set", "sso", "--servers", "no"]).await.ok();
     cluster.roost(&["finish-upgrade"]).await.ok();
     assert_eq!(outside.statuses(&mut cluster, server()).await, AS_USER);
     assert_eq!(own.statuses(&mut cluster, server()).await, AS_SERVER);

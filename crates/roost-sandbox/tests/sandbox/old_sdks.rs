@@ -1,7 +1,6 @@
 //! No node runs a bundle whose SDK is older than 0.4.0, and its data outlasts that.
 
 use std::fs;
-use std::process::Stdio;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -9,9 +8,8 @@ use base64::engine::general_purpose::STANDARD;
 use roost_client::{Method, Target};
 use roost_sandbox::NoFetch;
 use serde_json::{Value, json};
-use tokio::process::Command;
 
-use crate::deployment::{Cluster, roost, until};
+use crate::deployment::{Cluster, until};
 use crate::support::{bundle, sandbox};
 
 const REFUSAL: &str = "its SDK is older than 0.4.0";

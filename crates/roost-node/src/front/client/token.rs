@@ -337,6 +337,10 @@ fn grant_by(
             serde_json::from_value(own.collect()).map_err(bad_token)?
         }
     };
+    if role != Role::User && config.awaits_review(key) {
+        let detail = "an operator has yet to say whether the token's key signs for servers";
+        return Err(Problem::new(503, "unavailable", detail));
+    }
     let tenant = tenant.or(key.tenant.clone()).unwrap_or_else(|| DEFAULT_TENANT.into());
     let (is_admin, is_deployer) = (role == Role::Admin, role == Role::Deployer);
     if key.tenant.as_ref().is_some_and(|own| *own != tenant || is_admin || is_deployer) {
