@@ -52,7 +52,8 @@ impl Claims {
         self.0.as_ref().map_or("", |it| &it.json)
     }
 
-    fn of_json(json: String) -> Self {
+    #[doc(hidden)]
+    pub fn of_json(json: String) -> Self {
         Self((!json.is_empty()).then(|| Text { json, members: OnceLock::new() }.into()))
     }
 

@@ -29,7 +29,7 @@ use crate::ordered::Ordered;
 use crate::runtime::{Call, Invocation, MethodKind, Rows, Timer};
 use crate::shape::{Carried, Obstacle};
 use crate::state::{Draft, Field, FieldType};
-use crate::{Caller, Cell, Failure, Table, limits};
+use crate::{Caller, Cell, Claims, Failure, Table, limits};
 
 /// No method of a tenant's can have this name.
 const METHOD: &str = "~presence";
@@ -120,13 +120,16 @@ struct Visitor {
     /// What the build under which it joined made of `args`, which may have had an unknown word, say.
     #[serde(skip_serializing_if = "Option::is_none")]
     read_as: Option<String>,
+    /// Those with which a user joined, if the method read them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    claims: Option<String>,
 }
 
 /// The arguments of the class's method of that name.
 type ArgumentsOf<'a> = &'a dyn Fn(&str) -> &'static [Carried];
 
-/// Runs one of the class's own methods within this turn, for that caller.
-type RunHook<'a> = &'a dyn Fn(&Call, &Caller) -> Result<MethodKind, Failure>;
+/// Runs one of the class's own methods within this turn, for that caller with those claims.
+type RunHook<'a> = &'a dyn Fn(&Call, &Caller, Option<&Claims>) -> Result<MethodKind, Failure>;
 
 struct Presence<'a> {
     invocation: &'a Invocation<'a>,
@@ -291,14 +294,20 @@ impl<'a> Presence<'a> {
                 self.judge_claims(&visitor, &Call { method, args: args.into() }, run)?;
                 visitor
             }
-            None => match run(&Call { method, args: args.clone().into() }, self.invocation.caller)?
-            {
-                MethodKind::Join { on_leave } => {
-                    let read_as = self.reading_of(on_leave, &args);
-                    Visitor { visits: 0, on_leave: on_leave.into(), args, read_as }
-                }
-                _ => return Err(Failure::NoSuchMethod),
-            },
+            None => {
+                let Invocation { caller, claims, .. } = *self.invocation;
+                let join = Call { method, args: args.clone().into() };
+                let MethodKind::Join { on_leave } = run(&join, caller, claims)? else {
+                    return Err(Failure::NoSuchMethod);
+                };
+                let read_as = self.reading_of(on_leave, &args);
+                // Release 0.5.0 would not touch a row with a property that it lacks.
+                let is_kept = self.draft.has_read_claims.get()
+                    && self.draft.guard.gaps().is_upgraded_to(0, 6);
+                let claims =
+                    claims.filter(|_| is_kept && !user.is_empty()).map(|it| it.json().into());
+                Visitor { visits: 0, on_leave: on_leave.into(), args, read_as, claims }
+            }
         };
         // It is read again, since the method may have deleted the object.
         let since = self.leases.get(&lease.name).unwrap_or(self.invocation.version);
@@ -316,7 +325,7 @@ impl<'a> Presence<'a> {
     }
 
     /// A user's further visit may have another token. So it is refused if, on leaving, they could not join
-    /// with that one. A refusal that never looked at the claims, as of a full room, is only for newcomers.
+    /// with that one. A refusal that their first token would get too, as of a full room, is only for newcomers.
     fn judge_claims(
         &self,
         visitor: &Visitor,
@@ -324,18 +333,27 @@ impl<'a> Presence<'a> {
         run: RunHook<'_>,
     ) -> Result<(), Failure> {
         let leave = Call { method: visitor.on_leave.clone(), args: visitor.args.clone().into() };
-        let attempt = |call, caller| catch_unwind(AssertUnwindSafe(|| run(call, caller)));
-        let joined = self.draft.rehearse(|| {
-            drop(attempt(&leave, &Caller::Itself));
-            self.draft.has_read_claims.set(false);
-            attempt(join, self.invocation.caller)
-        });
-        match joined {
+        let attempt =
+            |call, caller, claims| catch_unwind(AssertUnwindSafe(|| run(call, caller, claims)));
+        let rejoin = |claims| {
+            self.draft.rehearse(|| {
+                drop(attempt(&leave, &Caller::Itself, None));
+                attempt(join, self.invocation.caller, claims)
+            })
+        };
+        let first = visitor.claims.clone().map(Claims::of_json);
+        let verdict = match rejoin(self.invocation.claims) {
             // Its gateway may have admitted it by an earlier release.
-            Ok(Err(failure @ Failure::Forbidden(_))) => Err(failure),
-            _ if !self.draft.has_read_claims.get() => Ok(()),
-            Ok(verdict) => verdict.map(drop),
-            Err(panic) => resume_unwind(panic),
+            Ok(Err(failure @ Failure::Forbidden(_))) => return Err(failure),
+            Ok(Ok(_)) => return Ok(()),
+            _ if first.is_none() => return Ok(()),
+            verdict => verdict,
+        };
+        match (verdict, rejoin(first.as_ref())) {
+            (Ok(Err(now)), Ok(Err(then))) if now.refusal() == then.refusal() => Ok(()),
+            (Err(_), Err(_)) => Ok(()),
+            (Ok(verdict), _) => verdict.map(drop),
+            (Err(panic), _) => resume_unwind(panic),
         }
     }
 
@@ -389,7 +407,7 @@ impl<'a> Presence<'a> {
     }
 
     fn leave(&mut self, name: &str, run: RunHook<'_>) -> Result<(), Failure> {
-        if let Some(Visitor { visits: 0, on_leave, args, read_as }) = self.visitors.get(name) {
+        if let Some(Visitor { visits: 0, on_leave, args, read_as, .. }) = self.visitors.get(name) {
             let wait = self.invocation.rows.lacks_visits_until().since(self.invocation.time);
             if !wait.is_zero() {
                 self.plan_leaving(name, wait);
@@ -399,7 +417,8 @@ impl<'a> Presence<'a> {
                 return Err(misread.failure());
             }
             self.visitors.remove(name);
-            run(&Call { method: on_leave, args: args.into() }, self.invocation.caller)?;
+            let Invocation { caller, claims, .. } = *self.invocation;
+            run(&Call { method: on_leave, args: args.into() }, caller, claims)?;
         }
         Ok(())
     }

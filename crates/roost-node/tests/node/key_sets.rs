@@ -203,13 +203,16 @@ async fn a_token_is_refused_for_good_only_by_keys_that_were_fetched_after_it_cam
     })
     .await;
 
-    let dropped = token(&old, json!({"jti": 2}));
-    eventually("the dropped key's token is refused for good", async || {
-        let refusal = read(&cluster, 0, &dropped).await;
-        assert_eq!(refusal.refusal(), (401, "unknown_key"));
-        refusal.json["retryable"] == false
-    })
-    .await;
+    let [forger, stranger] = ["same", "made-up"].map(Signer::new);
+    for signer in [old, forger, stranger] {
+        let token = token(&signer, json!({"jti": 2}));
+        eventually("the token is refused for good", async || {
+            let refusal = read(&cluster, 0, &token).await;
+            assert_eq!(refusal.refusal(), (401, "unknown_key"));
+            refusal.json["retryable"] == false
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -150,12 +150,16 @@ async fn public_routes_count_against_the_quota_of_the_tenants_visitors() {
     plan.config.tenants.insert("default".into(), quota);
     let cluster = plan.launch().await;
     let client = cluster.client(0);
+    for _ in 0..20 {
+        assert_eq!(client.get("/wp-login.php").await.status, 404);
+    }
     for visitor in [client.clone(), bearing(&client, "hook-secret")] {
         eventually("the quota is used up", async || {
             visitor.send("POST", "/hook", "").await.json["code"] == "over_quota"
         })
         .await;
     }
+    assert_eq!(client.get(&format!("{DOOR}/count")).await.result(), 0);
     let ann = bearing(&client, &ours.sign("user", "ann", "default", 600));
     assert_eq!(ann.send("POST", "/hook", "").await.status, 200);
 }

@@ -489,10 +489,10 @@ fn run_special(
         ))),
         MethodKind::Schedule => schedule::take_step(class, invocation, draft),
         MethodKind::Presence => {
-            presence::take_step(invocation, draft, &arguments_of, &|call, caller| {
+            presence::take_step(invocation, draft, &arguments_of, &|call, caller, claims| {
                 let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
                 let rows = Arc::clone(&invocation.rows);
-                let invocation = Invocation { call, caller, rows, ..*invocation };
+                let invocation = Invocation { call, caller, claims, rows, ..*invocation };
                 // A join is checked as its leaving will be, so nobody enters who could not leave.
                 check_call(name, hook, &invocation, gaps, Author::Visitor)?;
                 run_method(name, hook, &invocation, draft).map(|_| hook.kind)

@@ -18,6 +18,8 @@ struct Room {
 enum No {
     #[error("the room is locked")]
     Locked,
+    #[error("the room is full")]
+    Full,
 }
 
 #[class]
@@ -284,8 +286,11 @@ struct Club {
 impl Club {
     #[roost(users, on_leave = left)]
     pub fn join(&mut self, turn: &mut Turn<Self>) -> Result<(), No> {
-        if self.is_full.get() || self.is_taken.get() || turn.claims().get("banned").is_some() {
+        if turn.claims().get("banned").is_some() {
             return Err(No::Locked);
+        }
+        if self.is_full.get() || self.is_taken.get() {
+            return Err(No::Full);
         }
         self.is_taken.set(&true);
         self.joins.update(|joins| *joins += 1);
@@ -324,6 +329,8 @@ fn a_method_that_reads_claims_judges_each_token_of_an_attendee_and_counts_them_o
 
     world.call("c", Club::CALL.fill()).unwrap();
     let though_full = attend(serde_json::json!({"jti": 3})).unwrap();
+    let refusal = attend(serde_json::json!({"banned": true})).err().expect("she is banned");
+    assert_eq!(refusal.refusal(), Some("locked"));
     assert_eq!((standing(), joined.take().len()), ((true, 1), 1));
     [first, renewed, though_full].into_iter().for_each(|it| it.leave());
     assert_eq!(standing(), (false, 1));

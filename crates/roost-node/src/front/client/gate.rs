@@ -24,6 +24,8 @@ pub struct Gate {
     pub tenants: Mutex<Rates<String>>,
     /// By tenant. They have a quota apart, so that they cannot use up that of its users.
     pub tenants_visitors: Mutex<Rates<String>>,
+    /// Apart again, since no address has a limit of its own at a route.
+    pub routes_visitors: Mutex<Rates<String>>,
     pub joins: Mutex<Rates<()>>,
     pub watches: Mutex<HashMap<Arc<Identity>, usize>>,
 }
@@ -44,6 +46,7 @@ impl Default for Gate {
             stripes: RandomState::default(),
             tenants: Mutex::default(),
             tenants_visitors: Mutex::default(),
+            routes_visitors: Mutex::default(),
             joins: Mutex::default(),
             watches: Mutex::default(),
         }

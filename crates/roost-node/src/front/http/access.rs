@@ -155,7 +155,7 @@ pub fn charge(node: &Front, identity: &Arc<Identity>) -> Result<(), Problem> {
 /// Counts a request with no token to one of the tenant's routes. Its address has no limit of its own,
 /// since webhooks come from a few, at any rate.
 pub fn charge_routes_visitor(node: &Front, tenant: &str) -> Result<(), Problem> {
-    charge_quota(node, &node.clients.gate.tenants_visitors, tenant, clock::instant())
+    charge_quota(node, &node.clients.gate.routes_visitors, tenant, clock::instant())
 }
 
 fn charge_quota(

@@ -56,9 +56,6 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let (method, path) = (&exchange.head.method, exchange.head.path());
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
-    if identity.is_none() && !health::is_probe(path) {
-        access::charge_routes_visitor(&node, tenant)?;
-    }
     // No owner stands between a route and an outside service, to refuse for a tenant that is shut.
     if !node.net.has_heard_from_peers() {
         access::until_heard(&node).await?;
@@ -80,6 +77,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     // The router words the refusal, for which it needs no body.
     let is_admitted = app.route_admits(method, path, asker.as_ref(), &claims);
     foreign_token.filter(|_| !is_admitted).map_or(Ok(()), Err)?;
+    if identity.is_none() && is_admitted && !health::is_probe(path) {
+        access::charge_routes_visitor(&node, tenant)?;
+    }
     let who = match &asker {
         Some(caller) => Who::of(tenant, caller),
         None => Who::Visitor(exchange.visitor().origin.address),
