@@ -74,4 +74,45 @@ One run each held for confinement through changes of members, several stores, `-
 
 ## This release's fixes of tokens
 
-**Finds.** [The order of a method's checks](bugs/attendee-judged-by-order-of-checks.md) decides who stays present, [a key that is added again](bugs/late-gateway-refuses-readded-key.md) is refused, [one address shuts out visitors](bugs/one-address-shuts-out-all-visitors.md), and [a server's write repeats](bugs/upgrade-folder-repeats-servers-write.md) after a stop and start. Three came with the fixes.
+**Finds.** [The order of a method's checks](bugs/attendee-judged-by-order-of-checks.md) decides who stays present, [a key that is added again](bugs/late-gateway-refuses-readded-key.md) is refused, [one address shuts out visitors](bugs/public-routes-pass-the-quota.md), and [a server's write repeats](bugs/upgrade-folder-repeats-servers-write.md) after a stop and start. Three came with the fixes.
+
+A rolling upgrade under kills and pauses held in one run, and so did overlapping key sets that 0.5.0 had added.
+
+**Leads.** A node that woke from a pause confirmed a purchase by a key that had been dropped 96 s before, in one run of two. By reading, `key add` raises no `shared-names` for two single keys with no issuer, and a scope of `["read only"]` meets `read`. One start of seven nodes of 0.5.0 never became healthy.
+
+**Not tried.** Several metros, network cuts, wrong clocks, and watches during a deploy.
+
+## This release's fixes of routes
+
+6,329 orders, 4,237 repeats and 10,712 snapshots were all right through a rolling upgrade and eight deploys, with kills and pauses. Fourteen kinds of answer held, directly and behind nginx, and so did `unknown` after an outside write. The Rust client was only read.
+
+**Finds.** Repeats: [a trusted call is skipped](bugs/key-is-shared-between-rights.md), [entries are confirmed unwritten](bugs/deploy-confirms-lines-never-bought.md), and [a large call is refused](bugs/large-repeat-is-refused-after-deploy.md).
+Sessions: a wide route [stops watches](bugs/wide-route-stops-watches.md) and [reads behind a write](bugs/wide-route-sends-session-back.md), as does [a visitor who signs in](bugs/sign-in-sends-session-back.md).
+
+**Leads.**
+
+- A 204 carries `seen` twice, which may pass nginx's 4 KB and give 502 for a write that applied.
+- A `GET` that writes, and asks for a snapshot, runs twice if a copy was behind.
+- Digests have no tenant, so a visitor of another tenant takes the versions of `default` for its own.
+- Two calls of one handler with one key and different rights may get `key_reused` across a deploy.
+- nginx's `gzip_types` did not match a type with `; echo=` and no charset.
+
+**Not tried.** Browsers, a change of trust while a callback is pending, and keys across an export.
+
+## This release's fixes of restores, the backup and disks
+
+One run each held for restores and a feed's cursor in mid-upgrade, five disks of 1 GiB that were filled beside an absent store, erasures in several stores, and PostgreSQL with refusing indexes and killed readers.
+
+**Finds.** A tenant opens with part of its data [after another file](bugs/another-file-makes-unfinished-tenant-whole.md) or [a return to an abandoned one](bugs/return-to-abandoned-file-restores-nothing.md). `resume` [takes a key with other terms](bugs/resume-takes-key-with-other-terms.md) and [forgets what to name](bugs/second-file-wipes-what-resume-must-name.md).
+[A live tenant is shut](bugs/import-shuts-live-tenant-with-a-schedule.md), [`each` skips every object](bugs/later-place-of-each-outlasts-restore.md), and [a header has an erased id](bugs/export-header-keeps-erased-id.md).
+
+**Leads.**
+
+- With `--fill-from`, a later place of `each` passes over the filled objects, and the earlier file's blocks are dropped.
+- A file's crash block that names no tenant reaches other live tenants. An import says that a block is in force which the cluster has lifted.
+- `--rehearsal` makes a rehearsal of every shut tenant that the header names.
+- The feed adds `exact_key` to a published table, which would stop a logical replica that lacks it.
+- The tests' `resume()` accepts `no-backup` and `unknown-setup` for every file, so a false doubt would pass. `backup erase` exits 0 with a remark if an earlier store has been renamed away.
+- The known bug's test of a killed import became a plain test of the same outage, which is not fixed.
+
+**Not tried.** A bucket, wrong clocks, a silent database, and a put-back under the feed.

@@ -1,6 +1,6 @@
 # The rehearsal puts good attendees out, and lets banned ones stay
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0.
+**Open** in its second case. The first is [fixed](refused-attendee-stays-present.md). A model tester found it, on real processes of a build of 0.6.0.
 
 **How to show it.** `join` refuses a token with a ban, and any newcomer once the doors are shut. Ann attends, and the doors are shut.
 

@@ -1,0 +1,7 @@
+# After a deploy, a route's repeat of a large call gets `key_reused`
+
+**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 has it too.
+
+**How to show it.** By a keyed route, order 90 seats, each an object of a row and a number. Deploy a release that adds an optional argument to the call, and repeat the request. It gets 422. With 10 seats it gets its first answer.
+
+**Cause.** `MAX_PARTS` and `MAX_ARGUMENTS_BYTES` in `route_calls.rs` bound what can be compared, at 256 values.
