@@ -188,12 +188,25 @@ export class ObjectHandle<Class extends Methods<Class>> {
     const { onStatus, signal } = optionsOf(options);
     const { session, sockets } = this.#connection;
     const { era } = session;
+    const { path } = this.#target;
+    // Wide routes may answer more often than an owner can. So an owner read is good for one answer
+    // in the era in which it ends, unless a write may have overtaken it.
+    let eraOfOwnerRead: number | undefined;
     const subject: Subject = {
       frame: (after) => call.watch(after),
       needsSocket: false,
-      read: (snapshot, signal) => this.#read(call, snapshot, signal),
-      floor: () => session.floor(this.#target.path),
-      saw: (shown) => this.#saw(shown, era),
+      read: async (snapshot, signal) => {
+        const [began, asksOwner] = [session.era, !snapshot || session.floor(path) === undefined];
+        const answer = await this.#read(call, snapshot, signal);
+        if (asksOwner && !session.hasUnnamedWriteSince(began)) eraOfOwnerRead = session.era;
+        return answer;
+      },
+      floor: () =>
+        eraOfOwnerRead === session.era ? session.highestNamed(path) : session.floor(path),
+      saw: (shown) => {
+        eraOfOwnerRead = undefined;
+        this.#saw(shown, era);
+      },
       ...own,
     };
     const checked = { onStatus: optional("onStatus", "function", onStatus), signal };

@@ -92,7 +92,7 @@ export async function fetchRoute(
       // Another request under the caller's own key may have applied.
       throw mayWrite && ownKey !== undefined ? afterDoubt(error) : error;
     } finally {
-      session.sawByRoute(seen, era);
+      session.sawByRoute(seen, era, mayWrite);
     }
   };
   // A write cannot be taken back if what it went by turns out to be behind.

@@ -16,31 +16,39 @@ interface Key {
   sequence: number;
 }
 
+interface Seen {
+  version: number;
+  /** Of the latest request that has shown one. Unless it is the session's, `version` may be too low. */
+  era: number;
+}
+
 export class Session {
   /** By object, least recently seen first. */
-  #versions = new Map<string, number>();
+  #versions = new Map<string, Seen>();
   /** Objects go by their paths until a route names one, which spares most clients the digests. */
   #goesByDigests = false;
   #hasForgotten = false;
   #era = 0;
+  #eraOfLastWrite = 0;
   #hiddenUntil = 0;
   readonly #idleKeys: Key[] = [];
 
-  /** It rises whenever all versions are forgotten. */
+  /** It rises whenever a route has seen more versions than it could name. */
   get era(): number {
     return this.#era;
   }
 
-  /** `era` is that of the request, since an answer to an earlier one may lack what was forgotten. */
+  /** `era` is that of the request, since an answer to an earlier one may lack what was not named. */
   saw(path: string, version: number, era = this.#era): void {
     this.#raise(this.#nameOf(path), version, era);
   }
 
   #raise(object: string, version: number, era: number): void {
-    if (era !== this.#era && !this.#versions.has(object)) return;
-    const highest = Math.max(version, this.#versions.get(object) ?? 0);
+    const seen = this.#versions.get(object) ?? { version, era };
+    seen.version = Math.max(seen.version, version);
+    seen.era = Math.max(seen.era, era);
     this.#versions.delete(object);
-    this.#versions.set(object, highest);
+    this.#versions.set(object, seen);
     if (this.#versions.size > REMEMBERED_OBJECTS) {
       this.#versions.delete(this.#versions.keys().next().value as string);
       this.#hasForgotten = true;
@@ -53,18 +61,29 @@ export class Session {
   }
 
   #floorOf(object: string): number | undefined {
-    return this.#versions.get(object) ?? (this.#hasForgotten ? undefined : 0);
+    const seen = this.#versions.get(object);
+    if (seen === undefined) return this.#hasForgotten ? undefined : 0;
+    return seen.era === this.#era ? seen.version : undefined;
+  }
+
+  /** The highest version that an answer has named, whatever routes have left unnamed. */
+  highestNamed(path: string): number | undefined {
+    return this.#versions.get(this.#nameOf(path))?.version;
+  }
+
+  hasUnnamedWriteSince(era: number): boolean {
+    return this.#eraOfLastWrite > era;
   }
 
   /** `seen` has `DIGEST.HIGHEST` for each object, and `.LOWEST` if that differs, with `_` between. */
-  sawByRoute(seen: string, era: number): void {
+  sawByRoute(seen: string, era: number, mayWrite: boolean): void {
     for (const [object = "", highest] of this.#entriesOf(seen)) {
       if (highest !== undefined) this.#raise(object, Number(highest), era);
       if (object === HIDDEN || object === MORE) this.#hiddenUntil = performance.now() + STALE_MS;
       if (object === MORE) {
-        this.#versions.clear();
         this.#hasForgotten = true;
         this.#era++;
+        if (mayWrite) this.#eraOfLastWrite = this.#era;
       }
     }
   }

@@ -166,6 +166,52 @@ test("a read that was under way does not stand for what a route could not name",
   assert.equal(gateway.requests[2]?.["roost-read"], undefined);
 });
 
+/** A step that answers only when told to. */
+function heldBack(step: Step) {
+  let onRequest = (_: () => void) => {};
+  const release = new Promise<() => void>((it) => (onRequest = it));
+  const hold: Step = (response) => onRequest(() => step(response));
+  return { hold, release };
+}
+
+test("a write that was under way beside a wide route stays in the session", async (t) => {
+  const [write, read] = [heldBack(seeing(`${LOG}.8`)), heldBack(seeing(`${LOG}.7`))];
+  const steps = [write.hold, seeing("more"), read.hold, answer(null, 8)];
+  const gateway = await gatewayDeafToProbes(t, ...steps);
+  const roost = new Roost({ gateways: [gateway.url], fetch });
+  const writing = roost.fetch("/log", { json: {} });
+  const confirm = await write.release;
+  await roost.fetch("/overview");
+  const reading = roost.fetch("/log");
+  const finishRead = await read.release;
+  confirm();
+  await writing;
+  finishRead();
+  await reading;
+  await roost.object("log", "a").read("length", {}, { snapshot: true });
+  assert.equal(gateway.requests[3]?.["roost-min-version"], "8");
+});
+
+test("a watch shows an owner read that a wide route overtakes, unless that may write", async (t) => {
+  for (const [method, shown] of [
+    ["GET", 1],
+    ["POST", 2],
+  ] as const) {
+    const read = heldBack(answer(null, 1));
+    const steps = [seeing("more"), read.hold, seeing("more"), answer(null, 2)];
+    const gateway = await gatewayDeafToProbes(t, ...steps);
+    const roost = new Roost({ gateways: [gateway.url], fetch });
+    await roost.fetch("/overview");
+    const watch = roost.object("log", "a").watch("length");
+    const first = watch.next();
+    const finishRead = await read.release;
+    await roost.fetch("/overview", { method });
+    finishRead();
+    assert.equal((await first).value?.version, shown);
+    await watch.return();
+  }
+});
+
 test("a route's request is sent again once no node could still answer it", async (t) => {
   const [{ now }, wait] = [performance, setTimeout];
   let skippedMs = 0;

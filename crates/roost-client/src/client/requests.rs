@@ -76,7 +76,7 @@ impl Client {
     pub async fn request_snapshot<R: DeserializeOwned>(&self, path: &str) -> Result<R, Error> {
         if self.session().may_ask_route_for_copies(Instant::now().into_std()) {
             let (answer, seen) = self.ask(Method::GET, path, &(), Wish::Snapshots).await;
-            if answer.as_ref().is_err_and(Error::is_passing) || self.take_in(&seen) {
+            if answer.as_ref().is_err_and(Error::is_passing) || self.take_in(&seen, false) {
                 return read(&answer?);
             }
         }
@@ -90,14 +90,15 @@ impl Client {
         body: &impl Serialize,
         wish: Wish<'_>,
     ) -> Result<Bytes, Error> {
+        let may_write = !matches!(method, Method::GET | Method::HEAD);
         let (answer, seen) = self.ask(method, path, body, wish).await;
-        self.take_in(&seen);
+        self.take_in(&seen, may_write);
         answer
     }
 
     /// Says whether none of the versions was behind the session.
-    fn take_in(&self, seen: &RouteVersions) -> bool {
-        self.session().observe_route(seen, Instant::now().into_std())
+    fn take_in(&self, seen: &RouteVersions, may_write: bool) -> bool {
+        self.session().observe_route(seen, may_write, Instant::now().into_std())
     }
 
     /// Also gives what the handler saw for its last answer.

@@ -40,6 +40,8 @@ pub(crate) struct Session {
     blind_until: Instant,
     /// How many answers of routes have had more objects than they could name.
     era: u64,
+    /// The last that began with the answer to a request that may have written.
+    era_of_last_write: u64,
 }
 
 struct Watched {
@@ -47,6 +49,9 @@ struct Watched {
     version: u64,
     /// Unless it is the session's, `version` may be too low.
     era: u64,
+    /// The version of an owner read, and the era in which it ended. Wide routes may answer more
+    /// often than an owner can, so that version may be shown in that era.
+    owner_read: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -59,11 +64,21 @@ impl Session {
     pub fn new(now: Instant) -> Self {
         let (current, previous, has_forgotten, watched) = Default::default();
         let (began, hidden_until, blind_until) = (now, now, now);
-        Self { began, current, previous, has_forgotten, watched, hidden_until, blind_until, era: 0 }
+        Self {
+            began,
+            current,
+            previous,
+            has_forgotten,
+            watched,
+            hidden_until,
+            blind_until,
+            era: 0,
+            era_of_last_write: 0,
+        }
     }
 
     /// Says whether none of the versions was behind the session.
-    pub fn observe_route(&mut self, seen: &RouteVersions, now: Instant) -> bool {
+    pub fn observe_route(&mut self, seen: &RouteVersions, may_write: bool, now: Instant) -> bool {
         let is_current = |named: &Named| match self.floor(named.object, now) {
             Floor::Any => true,
             Floor::Version(floor) => named.lowest >= floor,
@@ -77,6 +92,9 @@ impl Session {
         if seen.has_more {
             (self.blind_until, self.has_forgotten) = (now + GENERATION, true);
             self.era += 1;
+            if may_write {
+                self.era_of_last_write = self.era;
+            }
         }
         are_current
     }
@@ -91,8 +109,11 @@ impl Session {
 
     /// Takes a watched object's version from an owner read that began in `era`.
     pub fn on_owner_read(&mut self, object: ObjectKey, version: u64, era: u64) {
-        if let Some(watched) = self.watched.get_mut(&object).filter(|it| it.era < era) {
-            (watched.version, watched.era) = (version.max(watched.version), era);
+        if let Some(watched) = self.watched.get_mut(&object) {
+            (watched.version, watched.era) = (version.max(watched.version), era.max(watched.era));
+            if era >= self.era_of_last_write {
+                watched.owner_read = Some((version, self.era));
+            }
         }
     }
 
@@ -134,7 +155,7 @@ impl Session {
     /// Says whether the watch's floor holds all that the session has ever seen of the object.
     pub fn begin_watch(&mut self, object: ObjectKey, now: Instant) -> bool {
         let version = if let Floor::Version(seen) = self.floor(object, now) { seen } else { 0 };
-        let new = Watched { watches: 0, version, era: self.era };
+        let new = Watched { watches: 0, version, era: self.era, owner_read: None };
         self.watched.entry(object).or_insert(new).watches += 1;
         !self.has_forgotten
     }
@@ -150,7 +171,8 @@ impl Session {
 
     pub fn may_watch_show(&self, object: ObjectKey, version: u64) -> bool {
         let watched = self.watched.get(&object).expect("the watch has begun");
-        watched.era == self.era && version >= watched.version
+        let is_owners = watched.owner_read == Some((version, self.era));
+        (watched.era == self.era || is_owners) && version >= watched.version
     }
 }
 
@@ -180,7 +202,7 @@ mod tests {
         let (start, hall) = (Instant::now(), cart(0));
         for (seen, floor) in [("hidden", Floor::Any), ("more", Floor::Forgotten)] {
             let mut session = Session::new(start);
-            session.observe_route(&RouteVersions::parse(seen), start);
+            session.observe_route(&RouteVersions::parse(seen), true, start);
             let [before, after] = [start + GENERATION / 2, start + GENERATION];
             assert_eq!(
                 [session.floor(hall, before), session.floor(hall, after)],
@@ -199,11 +221,24 @@ mod tests {
         let mut session = Session::new(now);
         session.begin_watch(hall, now);
         let earlier = session.era();
-        session.observe_route(&RouteVersions::parse("more"), now);
+        session.observe_route(&RouteVersions::parse("more"), true, now);
         session.on_owner_read(hall, 1, earlier);
         assert!(!session.may_watch_show(hall, 9));
         session.on_owner_read(hall, 2, session.era());
         assert_eq!([1, 2].map(|it| session.may_watch_show(hall, it)), [false, true]);
+    }
+
+    #[test]
+    fn a_watch_shows_an_owner_read_that_only_a_wide_read_has_overtaken() {
+        let (now, hall, more) = (Instant::now(), cart(0), RouteVersions::parse("more"));
+        let mut session = Session::new(now);
+        session.begin_watch(hall, now);
+        let earlier = session.era();
+        session.observe_route(&more, false, now);
+        session.on_owner_read(hall, 2, earlier);
+        assert_eq!([1, 2, 3].map(|it| session.may_watch_show(hall, it)), [false, true, false]);
+        session.observe_route(&more, false, now);
+        assert!(!session.may_watch_show(hall, 2));
     }
 
     #[test]
