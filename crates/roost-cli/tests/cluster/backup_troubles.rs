@@ -58,8 +58,10 @@ async fn an_object_that_an_import_refuses_stops_no_export() {
     std::fs::write(&file, sealed(header, &[record])).unwrap();
 
     let refusal = new.roost(&["import", &file]).await.failure();
-    assert!(refusal.is_none_or(|it| it.contains("register/private@lon1")));
-    let failure = new.roost(&["export", "-"]).await.failure();
+    assert!(refusal.is_some_and(|it| it.contains("register/private@lon1")));
+    // The import has not ended, so its tenant may lack any object.
+    assert!(new.roost(&["export", "-"]).await.error().contains("--accept unfinished-import"));
+    let failure = new.roost(&["export", "-", "--accept", "unfinished-import"]).await.failure();
     assert!(failure.is_none(), "{failure:?}");
     assert!(new.stored("private@lon1").await.is_null());
 }

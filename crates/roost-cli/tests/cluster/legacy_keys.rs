@@ -81,7 +81,9 @@ impl Cores {
                     Output::Respond(_, response) => self.response = Some(response),
                     Output::Disk(task @ (DiskTask::Append(_) | DiskTask::Checkpoint(_))) => {
                         disks.submit(task);
-                        let is_end = |it: &DiskEvent| !matches!(it, DiskEvent::Merged(_));
+                        let is_end = |it: &DiskEvent| {
+                            matches!(it, DiskEvent::Synced | DiskEvent::Checkpointed(_))
+                        };
                         self.inputs.push((me, Input::Disk(events.iter().find(is_end).unwrap())));
                     }
                     _ => {}

@@ -30,10 +30,10 @@ fn a_folder_with_data_is_never_founded_again() {
 fn an_unknown_format_is_refused_by_name_and_left_untouched() {
     let folder = tempdir().unwrap();
     found(folder.path(), Bytes::new()).unwrap();
-    fs::write(folder.path().join("format"), "roost disk format 8\n").unwrap();
+    fs::write(folder.path().join("format"), "roost disk format 9\n").unwrap();
     let before = contents(folder.path());
     let refusal = open(folder.path(), drop).err().unwrap().to_string();
-    assert!(refusal.contains("has disk format 8") && refusal.contains("only formats 1 to 7"));
+    assert!(refusal.contains("has disk format 9") && refusal.contains("only formats 1 to 8"));
     assert_eq!(contents(folder.path()), before);
 }
 
@@ -44,7 +44,7 @@ fn a_folder_of_format_1_is_marked_as_current_even_after_a_crash_in_the_marking()
     fs::write(folder.path().join("format"), "roost disk format 1\n").unwrap();
     fs::write(folder.path().join("format.new"), "roost di").unwrap();
     assert!(is_founded(&open(folder.path(), drop).unwrap().1));
-    assert_eq!(fs::read_to_string(folder.path().join("format")).unwrap(), "roost disk format 7\n");
+    assert_eq!(fs::read_to_string(folder.path().join("format")).unwrap(), "roost disk format 8\n");
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn used_by(claim: &Claim) -> TempDir {
 }
 
 fn before_upgrade() -> Claim {
-    Claim { format: 6, ..claim() }
+    Claim { format: 7, ..claim() }
 }
 
 /// As releases before 0.2.0 leave it.
@@ -88,11 +88,11 @@ fn the_format_rises_only_once_the_upgrade_is_finished() {
     let folder = used_by(&before_upgrade());
     assert!(is_founded(&crate::open(folder.path(), &before_upgrade(), drop, Ok).unwrap().1));
     let format = || fs::read_to_string(folder.path().join("format")).unwrap();
-    assert_eq!(format(), "roost disk format 6\n", "the last release can still open it");
+    assert_eq!(format(), "roost disk format 7\n", "the last release can still open it");
     assert!(is_founded(&open(folder.path(), drop).unwrap().1));
-    assert_eq!(format(), "roost disk format 7\n");
+    assert_eq!(format(), "roost disk format 8\n");
     drop(crate::open(folder.path(), &before_upgrade(), drop, Ok).unwrap());
-    assert_eq!(format(), "roost disk format 7\n", "an old configuration does not lower it");
+    assert_eq!(format(), "roost disk format 8\n", "an old configuration does not lower it");
 }
 
 #[test]

@@ -13,11 +13,19 @@ use crate::store_job::{StoreJob, StoreTask};
 use crate::worker::{Job, SPELL_ENDS_AFTER, Worker};
 use crate::{Store, load};
 
+/// Those come whenever the log's thread has measured the disk.
+fn all_but_measurements(events: mpsc::Sender<DiskEvent>) -> impl Fn(DiskEvent) {
+    move |event| match event {
+        DiskEvent::Measured(_) => {}
+        event => events.send(event).unwrap(),
+    }
+}
+
 #[test]
 fn appends_are_there_after_a_restart() {
     let folder = tempdir().unwrap();
     let (events, synced) = mpsc::channel();
-    let (mut disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
+    let (mut disks, _) = open(folder.path(), all_but_measurements(events)).unwrap();
     for (segment, offset, bytes) in
         [(0, 0, "old old"), (1, 0, "two"), (0, 0, "one"), (1, 4096, "!")]
     {
@@ -60,7 +68,7 @@ fn a_worker_takes_up_its_jobs_again_after_a_rest() {
 fn checkpoints_are_reported_at_once_and_merged_afterwards() {
     let folder = tempdir().unwrap();
     let (events, heard) = mpsc::channel();
-    let (mut disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
+    let (mut disks, _) = open(folder.path(), all_but_measurements(events)).unwrap();
     let mut checkpoint = |tag| {
         disks.submit(DiskTask::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
         let Ok(DiskEvent::Checkpointed(view)) = heard.recv() else { panic!("a merge came first") };
