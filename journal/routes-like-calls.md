@@ -45,4 +45,4 @@ We first counted a null as a value. But a handler's call names every argument, s
 
 A deploy that changes a value, or renames an argument or the method, still gives `key_reused` with the outcome `unknown`. No owner can tell that from the handler that picks a seat.
 
-**Cost.** A route's keyed call has about 20 bytes more, and 5 for each value, on the wire and in its record. A new one looks up one more row. A direct call pays nothing. All but the step from plain to trusted needs wire version 9.
+**Cost.** A route's keyed call has about 20 bytes more, and 5 for each argument, on the wire and in its record. A new one looks up one more row. A direct call pays nothing. All of it needs wire version 9.

@@ -13,7 +13,8 @@ A model tester of the clients found it, in Rust and TypeScript apps.
 | Count no null member, at any depth | In a map or in plain JSON, a null entry is data |
 | Count no null argument | Built and undone. We thought that a method could not tell one from an absent one. A model tester showed eight pairs of calls that differ so, each of which got the other's answer. And a new argument with a default was still refused |
 | Compare the client's request in place of the handler's call | A handler whose arguments depend on state would take the first answer to be about its new ones |
-| The same request, other code, and one call's values all among the other's | Built: see [routes-like-calls](../routes-like-calls.md) |
+| The same request, other code, and one call's values, at any depth, all among the other's | Built and narrowed. A model tester added a seat to a basket, which was a record, and the repeat confirmed a seat that was never sold. Calls of over 256 values were also left out |
+| The same, for whole arguments | Built: see [routes-like-calls](../routes-like-calls.md) |
 
 **Fix.** From wire version 9 on, such a repeat gets its first answer. If a value differs, the handler gets `key_reused` and hears `unknown`, so it undoes no sale.
 

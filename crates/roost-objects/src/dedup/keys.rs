@@ -218,7 +218,7 @@ pub fn recall_key(
     recall_row(rows, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
 }
 
-/// A record of another call is passed over, or a user could use up the keys of a route's trusted calls.
+/// Only a deploy changes a call's rights. Any other record is of another call, however like this one.
 fn recall_with_other_rights(
     rows: &SpaceView,
     object: &Object,
@@ -227,15 +227,13 @@ fn recall_with_other_rights(
 ) -> Result<Option<Answer>, Problem> {
     let found = key.with_other_rights.as_ref().and_then(|name| find_key(rows, object, name));
     let Some((id, stored)) = found else { return Ok(None) };
-    recall(id, &stored, request, key.sequence).or_else(|problem| {
-        let record = KeyRecord::of(id, &stored);
-        let routes = record.route_beside(request);
-        match routes.is_some_and(|(first, this)| this.is_of_same_request_and_other_code(first)) {
-            // The deploy may have changed the call along with its rights.
-            true => Err(problem),
-            false => Ok(None),
+    let record = KeyRecord::of(id, &stored);
+    match record.route_beside(request) {
+        Some((first, this)) if this.is_of_same_request_and_other_code(first) => {
+            recall(id, &stored, request, key.sequence)
         }
-    })
+        _ => Ok(None),
+    }
 }
 
 /// So that the waits for memory of several keys' searches overlap.

@@ -59,6 +59,19 @@ async fn a_repeat_gets_its_first_answer_though_a_deploy_has_changed_the_calls_ri
 }
 
 #[tokio::test]
+async fn a_trusted_call_is_no_repeat_of_its_users_own() {
+    let cluster = Cluster::start_production("").await;
+    let ann = cluster.client_of(&["user", "ann"], Protocol::Auto).await;
+    let first =
+        r#"await edge.object(Hall, "main", { ...options, trusted: false }).sell({ seat });"#;
+    let both = shop(true, "").replace("return Response", &format!("{first} return Response"));
+    cluster.deploy(&both, &[]).await.unwrap();
+    assert_eq!(buy(&ann, "both", json!({"seat": 7})).await, Ok(2));
+    assert_eq!(buy(&ann, "both", json!({"seat": 7})).await, Ok(2));
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn a_repeat_gets_its_first_answer_though_a_deploy_has_added_or_removed_an_argument() {
     let cluster = Cluster::start_production("").await;
     let ann = cluster.client_of(&["user", "ann"], Protocol::Auto).await;

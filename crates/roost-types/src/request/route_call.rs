@@ -11,8 +11,8 @@ pub struct RouteCall {
     pub request: u64,
     /// A digest of the handler's build or release.
     pub code: u64,
-    /// Digests of the method, and of each value in the arguments with its place, in rising order. There
-    /// are none if they would be too many.
+    /// Digests of the method, and of each argument with its name, in rising order. There are none if
+    /// the arguments have no names.
     pub parts: Vec<u32>,
 }
 

@@ -11,10 +11,6 @@ use roost_sdk::runtime::Call;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// They are stored with the key. A larger call is known again only if it is the same.
-const MAX_PARTS: usize = 256;
-const MAX_ARGUMENTS_BYTES: usize = 64 << 10;
-
 pub struct RouteCalls {
     code: u64,
     method: Method,
@@ -45,35 +41,18 @@ impl RouteCalls {
     }
 }
 
+/// Only whole arguments may come and go, since a method declares those. The members of a value may be
+/// data, as the seats of a basket are. A null stands for an argument that a handler has left out.
 fn parts_of(Call { method, args }: &Call) -> Option<Vec<u32>> {
-    let args = str::from_utf8(args).ok().filter(|it| it.len() <= MAX_ARGUMENTS_BYTES)?;
-    let mut parts = Vec::new();
-    add_parts(xxh3_64(method.as_bytes()), args, &mut parts)?;
+    let mut args = serde_json::from_slice::<BTreeMap<String, &RawValue>>(args).ok()?;
+    args.retain(|_, value| value.get() != "null");
+    let method = xxh3_64(method.as_bytes());
+    let place_of = |name: &str| xxh3_64_with_seed(name.as_bytes(), method);
+    let values =
+        args.iter().map(|(name, it)| xxh3_64_with_seed(it.get().as_bytes(), place_of(name)));
+    let mut parts = Vec::from_iter(values.chain([method]).map(|it| it as u32));
     parts.sort_unstable();
     Some(parts)
-}
-
-/// An object may gain members and be the same, and a null stands for one that a handler has left out. A
-/// list may not gain items.
-fn add_parts(place: u64, json: &str, parts: &mut Vec<u32>) -> Option<()> {
-    let (own, inner) = match json.as_bytes().first()? {
-        b'{' => {
-            let mut members = serde_json::from_str::<BTreeMap<String, &RawValue>>(json).ok()?;
-            members.retain(|_, value| value.get() != "null");
-            (0, members)
-        }
-        b'[' => {
-            let items = serde_json::from_str::<Vec<&RawValue>>(json).ok()?;
-            let places = (0_usize..).map(|nth| nth.to_string());
-            (1 + items.len() as u64, places.zip(items).collect())
-        }
-        _ => (xxh3_64(json.as_bytes()), BTreeMap::new()),
-    };
-    parts.push(xxh3_64_with_seed(&own.to_le_bytes(), place) as u32);
-    (parts.len() + inner.len() <= MAX_PARTS).then_some(())?;
-    inner.into_iter().try_for_each(|(name, value)| {
-        add_parts(xxh3_64_with_seed(name.as_bytes(), place), value.get(), parts)
-    })
 }
 
 #[cfg(test)]
@@ -87,11 +66,11 @@ mod tests {
     }
 
     #[test]
-    fn other_code_repeats_a_call_if_it_only_adds_values_or_only_leaves_them_out() {
+    fn other_code_repeats_a_call_if_it_only_adds_arguments_or_only_leaves_them_out() {
         let first = mark("old", "{}", "buy", r#"{"seats":[{"row":7}],"note":"gift"}"#);
         for (args, is_repeat) in [
             (r#"{"seats":[{"row":7}],"note":"gift","way":"web"}"#, true),
-            (r#"{"seats":[{"row":7,"aisle":null}],"note":"gift"}"#, true),
+            (r#"{"seats":[{"row":7,"aisle":2}],"note":"gift"}"#, false),
             (r#"{"seats":[{"row":7}]}"#, true),
             (r#"{"seats":[{"row":8}],"note":"gift"}"#, false),
             (r#"{"seats":[{"row":7},{"row":8}],"note":"gift"}"#, false),
@@ -102,12 +81,16 @@ mod tests {
             assert_eq!(mark("new", "{ }", "buy", args).repeats(&first), is_repeat, "{args}");
         }
         assert!(mark("new", "{}", "buy", "{}").repeats(&first));
-        let large = format!(r#"{{"all":{:?}}}"#, [0; MAX_PARTS]);
+        let basket = |code, args: &str| mark(code, "{}", "buy", args);
+        let one_seat = basket("old", r#"{"basket":{"A1":1}}"#);
+        assert!(!basket("new", r#"{"basket":{"A1":1,"A2":1}}"#).repeats(&one_seat));
+        let large = format!(r#"{{"all":{:?}"#, [0; 1000]);
+        let noted = basket("new", &format!(r#"{large},"note":1}}"#));
+        assert!(noted.repeats(&basket("old", &format!("{large}}}"))));
         for other in [
             mark("old", "{}", "buy", "{}"),
             mark("new", "[]", "buy", "{}"),
             mark("new", "{}", "hold", "{}"),
-            mark("new", "{}", "buy", &large),
         ] {
             assert!(!other.repeats(&first), "{other:?}");
         }
