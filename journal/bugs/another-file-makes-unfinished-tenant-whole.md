@@ -1,7 +1,13 @@
-# Another file makes a half-imported tenant count as whole
+# Another file made a half-imported tenant count as whole
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 has the second form.
+A model tester found it, on real processes.
 
-**How to show it.** Kill an import of two tenants with 6,000 objects, and open the first with `--accept unfinished-import`. Import a file of one class into the second. Its `resume` now exits 0, with 4,412 objects. An export from before it had objects, with `--abandon-unfinished`, does the same.
+**How it showed.** `resume` opened a tenant with 4,412 of 6,000 objects.
 
-**Cause.** `imports_since_shutting` forgets an unfinished file for any later one that overlaps it, however little. The ledger has ended the first file, so `require_alone` passes. And `fresh::require` looks only at tenants that the new file has objects of.
+**Cause.** A later file took an unfinished one's place, though the checks had looked only at the ledger and at the later file's classes.
+
+**Fix.** Taking its place in any tenant needs `--abandon-unfinished`, and nothing may be left there of what it covers.
+
+**Cost.** More must be deleted first.
+
+**Test.** `an_abandoned_file_leaves_no_object_and_no_place_and_cannot_come_back`.

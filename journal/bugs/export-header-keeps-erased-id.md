@@ -1,7 +1,13 @@
-# An export's header has an erased id
+# An export's header had an erased id
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 does not have it.
+A model tester found it, on real processes.
 
-**How to show it.** Run `roost each`, delete its last object, and `backup erase` that id. A live export and one from the store both have the id in `surroundings.places`.
+**How it showed.** It was in the place of a `roost each` that had ended.
 
-**Cause.** A place keeps its last id after the run has ended, and `Surroundings::of_cut` copies it. By reading, so it is with the ids that were sent or are owed, and with a block's.
+**Cause.** A place keeps its last id.
+
+**Fix.** An export leaves that out of a run that has ended. **Still open:** an unfinished run and a block's `--id` need their ids, and keep them.
+
+**Cost.** None.
+
+**Test.** `an_abandoned_file_leaves_no_object_and_no_place_and_cannot_come_back`.

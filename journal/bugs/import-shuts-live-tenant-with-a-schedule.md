@@ -1,7 +1,13 @@
-# An import shuts a live tenant whose objects all have schedules
+# An import shut a live tenant whose objects all had schedules
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 does not have it.
+A model tester found it, on real processes.
 
-**How to show it.** Make sales in `default`, in one object that has a schedule. Import a whole export of another tenant, which names `default` but has none of its objects. The import exits 0, and the live sales get 503 `restored`. Only `resume` ends that, and it runs `afterRestore` with the other cluster's `since`.
+**How it showed.** Its sales got 503 after the restore of another tenant, from a file that only named it.
 
-**Cause.** `Occupancy::of` counts scheduled objects apart, and `shutting::choose` asks only `in_use()`. The doubt `scheduled-objects` covers only the file's own objects.
+**Cause.** An object with a schedule never counted as use, even with data.
+
+**Fix.** It counts if the file has no object of that tenant. A file of one class raises `scheduled-objects`, since nobody can tell who wrote the data.
+
+**Cost.** Such a tenant runs no `after_restore` for that file, and the import says so.
+
+**Test.** `a_tenant_whose_data_is_all_beside_schedules_is_not_shut_unasked`.

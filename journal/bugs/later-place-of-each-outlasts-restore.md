@@ -1,7 +1,13 @@
-# A later place of `roost each` outlasts a restore
+# A later place of `roost each` outlasted a restore
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 has only the second form.
+A model tester found it, on real processes.
 
-**How to show it.** Export, finish a run of `each`, and export again. Import the later file so that it leaves an object out, delete what it brought, and import the earlier one with `--abandon-unfinished`. The same `each` now exits 0 as done, and calls nobody. So it does in a tenant that is emptied and restored in its own cluster.
+**How it showed.** `roost each` said that it had been done, and no restored object had had its call.
 
-**Cause.** `bring_rest` sets the file's places even if objects were left out, and never clears the tenant's others.
+**Cause.** An import set the file's places, and cleared no other.
+
+**Fix.** Before it begins, it takes each run over an empty class that it may fill back to the start. A stamp in each place was the other option, but 0.5.0 would drop that, and calls would be repeated.
+
+**Cost.** Only a cut lists the places, so an import's first run makes writes wait as an export does.
+
+**Test.** `an_abandoned_file_leaves_no_object_and_no_place_and_cannot_come_back`.

@@ -1,7 +1,13 @@
-# `resume` takes a key that has lost its terms
+# `resume` took a key that had lost its audience, issuer and `--servers`
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 checked no keys at all.
+A model tester found it, on real processes.
 
-**How to show it.** Export a tenant whose key has `--audience`, `--issuer` and `--servers`, and import it. Add the key with none of them, as `resume` advises. `resume` then exits 0. The tenant's users and servers get 401, and a token of another issuer and audience gets 200.
+**How it showed.** The tenant's users got 401, and a stranger's token got in.
 
-**Cause.** `TenantSetup::missing_from` compares keys by id alone, though the file has their terms. By reading, key sets are compared without their issuer.
+**Cause.** Keys were compared by id, and key sets without their issuer.
+
+**Fix.** Their terms are compared too, and the advice has the options.
+
+**Cost.** A change that is meant needs `--accept missing-keys`.
+
+**Test.** `resume_asks_for_a_key_with_its_terms_even_after_a_file_that_had_none`.

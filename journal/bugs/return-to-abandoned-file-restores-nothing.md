@@ -1,7 +1,13 @@
-# A return to an abandoned file leaves out all that its first run brought
+# A return to an abandoned file left out what its first run had brought
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 has it too.
+A model tester found it, on real processes.
 
-**How to show it.** Import a file of ten objects that leaves a pinned one out. Delete the nine, and import another file with `--abandon-unfinished`. Go back to the first in the same way. The import and `resume` exit 0, and the tenant has one object.
+**How it showed.** The import and `resume` succeeded, with 1 of 10 objects.
 
-**Cause.** The receipts of the abandoned file outlast the deletes, and count as objects that are in.
+**Cause.** Receipts outlast deletes, and counted as objects that are in.
+
+**Fix.** A file that was given up in a tenant is refused there. A new id for the file would have let its work run twice.
+
+**Cost.** It needs a fresh cluster, even if the first run had brought nothing.
+
+**Test.** `an_abandoned_file_leaves_no_object_and_no_place_and_cannot_come_back`.

@@ -1,7 +1,13 @@
-# A second file wipes what `resume` must name
+# A second file wiped what `resume` must name
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. 0.5.0 named nothing.
+A model tester found it, on real processes.
 
-**How to show it.** Import `default` from a cluster with a private host and a backup, so that `resume` names both. Then import another cluster's whole export, with objects of another tenant only. `resume --tenant default` now exits 0 with neither set, so effects to that host would be given up.
+**How it showed.** A tenant opened without its private host and its backup.
 
-**Cause.** Any shut tenant that a header names counts as that file's (`is_bound`), and `bring_rest` replaces its `Needs` where it should merge them.
+**Cause.** Each file replaced the tenant's needs, even if it only named the tenant.
+
+**Fix.** The needs of all files that have come in whole since the shutting are merged.
+
+**Cost.** `resume` may ask for what only the other cluster's unused tenant had.
+
+**Test.** `resume_asks_for_a_key_with_its_terms_even_after_a_file_that_had_none`.

@@ -15,6 +15,7 @@ mod demo;
 mod dev;
 mod doubts;
 mod each;
+mod each_place;
 mod fault;
 mod finish_upgrade;
 mod founding;

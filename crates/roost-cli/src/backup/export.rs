@@ -209,6 +209,16 @@ pub(super) fn print_what_is_missing(missing: &Outage, doubts: &BTreeSet<Doubt>) 
     doubts.iter().for_each(|doubt| eprintln!("Check: {}.", printable(&doubt.to_string())));
 }
 
+/// The ids of the bookmarks, which only a cut lists.
+pub(super) async fn bookmark_ids(target: &Target, doubts: &Doubts) -> Result<BTreeSet<String>> {
+    let ([bookmarks, _], erased) = (surroundings::own_objects(), ErasedIds::default());
+    let cut = Cut::take(target, false, bookmarks.tenant.as_deref(), doubts).await?;
+    let pages = async { Reading::begin(&cut, &erased, bookmarks).await?.all_in_memory().await };
+    let pages = pages.await;
+    cut.release().await;
+    Ok(pages?.iter().map(|it| it.object.id().into()).collect())
+}
+
 struct Reading<'a> {
     cut: &'a Cut,
     erased: &'a ErasedIds,

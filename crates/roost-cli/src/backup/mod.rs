@@ -14,6 +14,7 @@ pub mod import;
 mod occupancy;
 mod output;
 mod own_state;
+mod places;
 mod plain;
 pub mod progress;
 mod put_back;

@@ -28,6 +28,48 @@ impl Needs {
         Self { unknown: vec![all.into()], ..Self::default() }
     }
 
+    /// Those of two files. Where only one value can hold, it is this one's.
+    pub fn with(mut self, other: Self) -> Self {
+        fn add<T: PartialEq>(all: &mut Vec<T>, mut more: Vec<T>) {
+            more.retain(|it| !all.contains(it));
+            all.extend(more);
+        }
+        let TenantSetup {
+            quota,
+            uses_compiled_in,
+            live,
+            trial,
+            has_backup,
+            mut token_keys,
+            key_sets,
+            cors_origins,
+            trusted_proxies,
+            private_hosts,
+            secrets,
+            tokens_void_before,
+        } = other.setup;
+        let setup = &mut self.setup;
+        setup.quota.requests_per_second =
+            setup.quota.requests_per_second.or(quota.requests_per_second);
+        setup.quota.cpu_percent = setup.quota.cpu_percent.or(quota.cpu_percent);
+        setup.uses_compiled_in = setup.uses_compiled_in.or(uses_compiled_in);
+        if setup.trial.is_none() && (trial.is_some() || setup.live.is_none()) {
+            (setup.live, setup.trial) = (live, trial);
+        }
+        setup.has_backup |= has_backup;
+        token_keys.retain(|key| setup.token_keys.iter().all(|it| it.id != key.id));
+        setup.token_keys.extend(token_keys);
+        add(&mut setup.key_sets, key_sets);
+        setup.cors_origins.extend(cors_origins);
+        setup.trusted_proxies.extend(trusted_proxies);
+        setup.private_hosts.extend(private_hosts);
+        setup.secrets.extend(secrets);
+        setup.tokens_void_before = setup.tokens_void_before.max(tokens_void_before);
+        add(&mut self.unknown, other.unknown);
+        self.is_unfinished |= other.is_unfinished;
+        self
+    }
+
     /// Of its bookmark, which is in Roost's own tenant.
     pub fn name_for(tenant: &str) -> String {
         format!("restore.{tenant}")

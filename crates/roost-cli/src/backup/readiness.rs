@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use roost_config::{Missing, Restore};
+use roost_config::{DEFAULT_AUDIENCE, Missing, Restore, TenantSetup, TokenKey};
 use roost_node::control::catalog::Name;
 
 use super::own_state::{Needs, OwnState};
@@ -67,7 +67,11 @@ pub async fn doubt_setup(
     }
     each.extend(each.is_empty().then(Default::default));
     for settings in each {
-        let now = remote.config.setup_of(tenant, &[settings], secrets.clone());
+        let mut now = remote.config.setup_of(tenant, &[settings], secrets.clone());
+        // With other terms, a key lets others in.
+        let terms = |it: &TokenKey| (it.id.clone(), options_of(it));
+        now.token_keys.retain(|key| setup.token_keys.iter().any(|it| terms(it) == terms(key)));
+        now.key_sets.retain(|it| setup.key_sets.contains(it));
         for missing in setup.missing_from(tenant, &now) {
             let (doubt, what, command) = match missing {
                 Missing::Release => {
@@ -83,7 +87,9 @@ pub async fn doubt_setup(
                     (Doubt::NoBackup, "a continuous backup".into(), "backup start NEW-STORE".into())
                 }
                 Missing::Key(id) => {
-                    (Doubt::MissingKeys, format!("the key {id}"), format!("key add {tenant}"))
+                    let command = format!("key add {tenant} {}", key_arguments(&setup, &id));
+                    let what = format!("the key {id}, which must have the same options again");
+                    (Doubt::MissingKeys, what, command)
                 }
                 Missing::Secret(name) => {
                     let command = format!("secret set {name} --tenant {tenant}");
@@ -97,4 +103,24 @@ pub async fn doubt_setup(
         }
     }
     Ok(())
+}
+
+/// What `roost key add` takes for the key with that id, or the key set with that URL.
+fn key_arguments(setup: &TenantSetup, id: &str) -> String {
+    if let Some(set) = setup.key_sets.iter().find(|it| it.url == id) {
+        let issuer = issuer_option(set.issuer.as_ref());
+        return format!("--jwks {id} --audience {}{issuer}", set.audience);
+    }
+    let key = setup.token_keys.iter().find(|it| it.id == id);
+    format!("FILE{}", key.map(options_of).unwrap_or_default())
+}
+
+fn options_of(key: &TokenKey) -> String {
+    let servers = if key.users_only { "" } else { " --servers" };
+    let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
+    format!(" --audience {audience}{}{servers}", issuer_option(key.issuer.as_ref()))
+}
+
+fn issuer_option(issuer: Option<&String>) -> String {
+    issuer.map(|it| format!(" --issuer {it}")).unwrap_or_default()
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::continuous::get::data_in;
 use super::own_state::{Needs, OwnState};
+use super::places::for_export;
 use crate::doubts::{Doubt, Doubts};
 use crate::remote::{KnownBlocks, Remote};
 
@@ -84,6 +85,7 @@ impl Surroundings {
             let mut places = own.bookmarks.remove(&tenant).unwrap_or_default();
             let class_of = |name: &str| name.split('.').next().map(String::from);
             places.retain(|name, _| filter.class.is_none() || filter.class == class_of(name));
+            places.values_mut().for_each(|text| *text = for_export(std::mem::take(text)));
             this.places.extend((!places.is_empty()).then_some((tenant, places)));
         }
         this
@@ -137,11 +139,12 @@ impl Surroundings {
     }
 
     /// Brings the places of the tenants that get objects, and leaves `roost resume` the needs of the shut.
+    /// Those that are `joined` have another file in, whose needs stay.
     pub async fn bring_rest(
         &self,
         (remote, own): (&mut Remote, &OwnState),
         filled: &BTreeSet<String>,
-        shut: &BTreeSet<String>,
+        (shut, joined): (&BTreeSet<String>, &BTreeSet<String>),
     ) -> Result<()> {
         for (tenant, places) in self.places.iter().filter(|(it, _)| filled.contains(*it)) {
             for (name, text) in places {
@@ -149,11 +152,18 @@ impl Surroundings {
             }
         }
         for tenant in shut {
-            let needs = self.needs.get(tenant).cloned().unwrap_or_else(Needs::unknown);
+            let mut needs = self.needs.get(tenant).cloned().unwrap_or_else(Needs::unknown);
             if let Some(before) = needs.setup.tokens_void_before
                 && remote.config.tokens_void_before.get(tenant).is_none_or(|&it| it < before)
             {
                 remote.propose(ConfigChange::VoidTokens { tenant: tenant.clone(), before }).await?;
+            }
+            if joined.contains(tenant) {
+                let earlier = own.needs(tenant).await?.unwrap_or_else(Needs::unknown);
+                needs = match filled.contains(tenant) {
+                    true => needs.with(earlier),
+                    false => earlier.with(needs),
+                };
             }
             own.set_needs(tenant, &needs).await?;
         }

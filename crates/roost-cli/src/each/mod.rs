@@ -4,8 +4,6 @@
 //! each call has a key. So a run that is killed sends its last batch again, and no call applies twice.
 //! Once those keys may have lapsed, it goes on only if the doubt is accepted.
 
-mod place;
-
 use std::cell::Cell;
 use std::num::NonZeroU32;
 use std::pin::pin;
@@ -19,10 +17,9 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep_until};
 
-use self::place::{Due, KEYS_SURELY_LAST, Keeper, Place};
 use crate::backup::progress::Progress;
 use crate::doubts::{Doubt, Doubts};
-use crate::operator::{hex, random_bytes};
+use crate::each_place::{Due, KEYS_SURELY_LAST, Keeper, Place};
 use crate::output::{self, printable};
 use crate::signals::StopSignals;
 
@@ -83,7 +80,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
             eprintln!("This has been done, on {called} objects. To do it once more, add --again.");
             return Ok(());
         }
-        _ => Place { run: hex(&random_bytes::<16>()?), ..Place::default() },
+        _ => Place::first()?,
     };
     let are_keys_good =
         place.sent_by == keeper.last.caller && keeper.last.now < place.sent_at + KEYS_SURELY_LAST;

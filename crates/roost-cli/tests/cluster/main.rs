@@ -38,6 +38,7 @@ mod payment_links;
 mod power_cuts;
 mod recover_without;
 mod recovery;
+mod restore_again;
 mod restore_outcomes;
 mod restore_whole;
 mod resume;

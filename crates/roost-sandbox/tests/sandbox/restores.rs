@@ -193,6 +193,23 @@ async fn a_whole_file_replaces_what_a_schedule_has_written_once_the_operator_acc
 }
 
 #[tokio::test]
+async fn a_tenant_whose_data_is_all_beside_schedules_is_not_shut_unasked() {
+    let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    let empty = export(&old, "empty", &[]).await;
+    for cluster in [&old, &new] {
+        cluster.deploy(&shop(YEARLY), &[]).await.unwrap();
+        until_listed(cluster, "office").await;
+    }
+    new.client.object("office", "main").call::<()>("ring", &()).await.unwrap();
+    new.run(&["import", &empty]).await.unwrap();
+    pay(&old.client, 0).await.unwrap();
+    let orders = export(&old, "orders", &["--class", "order"]).await;
+    let refusal = new.run(&["import", &orders, "--timers", "then"]).await.unwrap_err();
+    assert!(refusal.contains("scheduled-objects"), "{refusal}");
+    assert_eq!((config(&new).await.restore_of("default"), rung(&new).await), (None, 1));
+}
+
+#[tokio::test]
 async fn an_app_that_comes_into_a_tenant_in_use_runs_its_schedule() {
     let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
     old.deploy(&shop(EACH_SECOND), &[]).await.unwrap();

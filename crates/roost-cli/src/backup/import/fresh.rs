@@ -11,6 +11,7 @@ use roost_config::{ClusterConfig, ConfigChange, ImportOutcome, ImportedFile};
 use roost_node::admin::restoring::Use;
 use roost_node::control::catalog::Name;
 
+use super::earlier;
 use super::shutting::Tenants;
 use crate::backup::occupancy::Occupancy;
 use crate::doubts::{Doubt, Doubts};
@@ -26,8 +27,10 @@ pub fn require_alone(
     file: &ImportedFile,
     abandons: bool,
 ) -> Result<Clearance> {
-    let others = config.unfinished_imports_beside(file);
-    let times = Vec::from_iter(others.into_iter().map(|other| other.began));
+    let mut others = config.unfinished_imports_beside(file);
+    // The ledger ends a file as soon as one of its tenants gives it up.
+    others.extend(earlier::displaced(config, file).into_iter().map(|it| it.1));
+    let times = Vec::from_iter(BTreeSet::from_iter(others.into_iter().map(|other| other.began)));
     ensure!(
         abandons || times.is_empty(),
         "an import of the export of {} has not ended, or has left objects out. Run it until all are \

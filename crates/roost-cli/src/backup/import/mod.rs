@@ -4,6 +4,7 @@
 //! the cut. Anywhere else it may have been acted on already. So a `whole` file needs a cluster that is
 //! `fresh`, and an object that is named by `only` goes back into a live cluster as data alone.
 
+mod earlier;
 mod filling;
 mod forecast;
 mod fresh;

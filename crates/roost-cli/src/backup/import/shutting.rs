@@ -13,6 +13,7 @@ use roost_config::{ClusterConfig, DEFAULT_TENANT, ImportedFile};
 use roost_core::cluster::{MEMBERS, Restored};
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
+use roost_node::admin::restoring::Use;
 use tokio::net::TcpStream;
 
 use crate::backup::format::Header;
@@ -51,9 +52,14 @@ pub fn choose(
     (tenants, occupancy): (&Tenants, &Occupancy),
     file: &ImportedFile,
     is_rehearsal: bool,
+    doubts: &Doubts,
 ) -> Result<Tenants> {
     let mut chosen = tenants.clone();
-    for name in occupancy.in_use().filter(|it| !is_bound(config, file, &it.tenant)) {
+    // Clients may have written these. That is enough to spare a tenant which gets no object.
+    let scheduled = occupancy.of_schedules.iter().filter(|it| it.1 == Use::Scheduled);
+    let (unsure, spared): (Vec<_>, Vec<_>) =
+        scheduled.map(|it| &it.0).partition(|it| file.tenants.contains(&it.tenant));
+    for name in occupancy.in_use().chain(spared).filter(|it| !is_bound(config, file, &it.tenant)) {
         let tenant = &name.tenant;
         if is_rehearsal && file.tenants.contains(tenant) {
             ensure!(config.map.restored(tenant) == Some(Restored::Rehearsal), NO_REHEARSAL);
@@ -64,6 +70,15 @@ pub fn choose(
                  runs no `after_restore` there.",
                 printable(&name.to_string())
             );
+        }
+    }
+    for name in unsure {
+        if chosen.contains(&name.tenant) && !is_bound(config, file, &name.tenant) {
+            let reason = format!(
+                "`{}` would be shut, but may be in use: {name} has a schedule, and data or work",
+                name.tenant
+            );
+            doubts.raise(Doubt::ScheduledObjects, reason);
         }
     }
     Ok(chosen)

@@ -19,14 +19,14 @@ use super::fresh::{self, Clearance};
 use super::sending::{PLACE_ANYWHERE, Sending, Tally};
 use super::shutting::{self, Tenants};
 use super::source::{Job, Source};
-use super::{Args, losses};
+use super::{Args, earlier, losses};
 use crate::backup::contents::Contents;
 use crate::backup::format::Header;
 use crate::backup::occupancy::Occupancy;
 use crate::backup::own_state::OwnState;
 use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
-use crate::backup::{apps, shapes, since};
+use crate::backup::{apps, export, places, shapes, since};
 use crate::doubts::Doubts;
 use crate::output::{date, printable};
 use crate::remote::Remote;
@@ -76,6 +76,7 @@ struct Plan {
     /// As the ledger is to have it.
     recorded: ImportedFile,
     clearance: Clearance,
+    occupancy: Occupancy,
     in_the_way: BTreeSet<Name>,
     now: Timestamp,
     floor: Version,
@@ -93,9 +94,14 @@ impl Run<'_> {
         check_backup(config, contents, args)?;
 
         let mut unknown = job.tenants.clone();
-        unknown.retain(|it| !job.is_under_way || !shutting::is_bound(config, file, it));
+        unknown.retain(|it| {
+            !job.is_under_way
+                || !shutting::is_bound(config, file, it)
+                || !config.is_filling(it, file.id)
+        });
         let occupancy = Occupancy::of(remote, own, &unknown).await?;
-        let shut = shutting::choose(config, (&job.tenants, &occupancy), file, args.rehearsal)?;
+        let shut =
+            shutting::choose(config, (&job.tenants, &occupancy), file, args.rehearsal, doubts)?;
         if job.has_objects_in && shut.is_empty() && header.apps.is_empty() {
             return Ok(None);
         }
@@ -105,6 +111,8 @@ impl Run<'_> {
         if !job.is_under_way {
             in_the_way = fresh::require(&occupancy, file, &shut, doubts)?;
         }
+        earlier::require_not_given_up(config, file)?;
+        earlier::require_displaced_gone(config, &recorded, &occupancy)?;
         if !job.is_under_way || shut.iter().any(|it| !config.is_filling(it, file.id)) {
             shutting::check_nodes(remote, &shut, doubts).await?;
         }
@@ -118,7 +126,7 @@ impl Run<'_> {
         shapes::admit(&mut shards.remote, header.shapes.clone(), &dry).await?;
         apps::check(&shards.remote, &header.apps, header.time()?, options).await?;
         let floor = version_floor(shards, header, exported).await?;
-        Ok(Some(Plan { shut, recorded, clearance, in_the_way, now, floor }))
+        Ok(Some(Plan { shut, recorded, clearance, occupancy, in_the_way, now, floor }))
     }
 
     async fn forecast(&self, plan: &Plan) -> Result<()> {
@@ -132,9 +140,13 @@ impl Run<'_> {
     }
 
     async fn carry_out(&mut self, plan: Plan) -> Result<()> {
-        let Plan { shut, recorded, clearance, now, floor, .. } = plan;
+        let Plan { shut, recorded, clearance, occupancy, now, floor, .. } = plan;
         let begun = async {
             self.shut(&shut, now).await?;
+            if !self.job.is_under_way {
+                let ids = export::bookmark_ids(&self.args.target, self.doubts).await?;
+                places::forget(&self.own, &ids, &recorded, &occupancy).await?;
+            }
             fresh::begin(&mut self.shards.remote, &recorded, &shut, clearance).await?;
             self.bring_apps(&shut, floor).await
         };
@@ -186,8 +198,11 @@ impl Run<'_> {
     async fn bring_objects(&mut self, shut: &Tenants) -> Result<Tally> {
         let (Source { header, contents, .. }, file) = (&self.source, &self.job.file);
         let tally = self.sending().run(contents, self.source.records(file)?).await?;
+        let mut joined = shut.clone();
+        joined.retain(|it| earlier::has_a_file_in(&self.shards.remote.config, it));
+        let filled = &file.tenants | &(shut - &joined);
         let cluster = (&mut self.shards.remote, &self.own);
-        header.surroundings.bring_rest(cluster, &(&file.tenants | shut), shut).await?;
+        header.surroundings.bring_rest(cluster, &filled, (shut, &joined)).await?;
         Ok(tally)
     }
 

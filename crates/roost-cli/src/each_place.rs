@@ -1,4 +1,4 @@
-//! How far a run has come, as its bookmark in the cluster has it.
+//! How far a run of `roost each` has come, as its bookmark in the cluster has it.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use roost_client::{Client, Method};
 use roost_core::time::Timestamp;
 use roost_node::control::bookmarks::{self, Bookmark, Order, Reading};
 use serde::{Deserialize, Serialize};
+
+use crate::operator::{hex, random_bytes};
 
 /// Every key lasts for 15 minutes, and a call that is begun within this time ends well before that.
 pub const KEYS_SURELY_LAST: Duration = Duration::from_mins(10);
@@ -37,6 +39,11 @@ pub struct Due {
 }
 
 impl Place {
+    /// That of a new run.
+    pub fn first() -> Result<Self> {
+        Ok(Self { run: hex(&random_bytes::<16>()?), ..Self::default() })
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_listed && self.sent.is_empty() && self.owed.is_empty()
     }
