@@ -153,6 +153,9 @@ impl LinkSet {
         let mut broke = None;
         link.connections.retain_mut(|connection| {
             let read = connection.read(cx, &mut self.read_buffer, &mut self.frames);
+            // A node that has crashed lets its last client go on once this end has closed.
+            let blocks = &self.node.exec.blocks;
+            self.frames.retain(|frame| !matches!(frame, Frame::News(news) if blocks.hear(news)));
             match read.and_then(|()| Ok(connection.flush(cx)?)) {
                 Ok(_) => return !connection.is_finished(),
                 Err(why) if connection.is_open() => broke = Some(why),
@@ -179,7 +182,6 @@ impl LinkSet {
             Frame::Arrival(at) => {
                 link.arrival = Some(at.instant().min(clock::instant() + LEAD * 2))
             }
-            Frame::News(news) if self.node.exec.blocks.hear(&news) => {}
             Frame::News(news) if self.config.knows(&news) => {}
             Frame::News(news) => {
                 self.node.hear_of_imports(&news);
