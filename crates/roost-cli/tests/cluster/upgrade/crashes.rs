@@ -252,6 +252,14 @@ async fn until_kept(cluster: &Cluster, count: usize) {
     .await;
 }
 
+/// No `DELETE` passes a timer that is due, until an operator has discarded it.
+async fn delete_past_blocked_timer(cluster: &Cluster, client: &Client, id: &str) {
+    let refusal = client.object("trap", id).delete().await.unwrap_err();
+    assert_eq!(refusal.problem().unwrap().code, "blocked");
+    cluster.roost(&["failed", "discard", "trap", id, "--all"]).await.ok();
+    client.object("trap", id).delete().await.unwrap();
+}
+
 async fn until_survived(client: &Client, id: &str, count: u64) {
     let has = async || (read::<u64>(client, "trap", id, "survived").await == count).then_some(());
     until(&format!("{id} has run {count} times"), has).await;
@@ -561,7 +569,7 @@ async fn work_that_crashes_is_kept_until_a_fixed_build_runs_it_once() {
     }
     until_kept(&cluster, work.len()).await;
     assert!(until_recovered(&cluster, &started).await <= 2 * work.len());
-    client.object("trap", "timer@nyc2").delete().await.unwrap();
+    delete_past_blocked_timer(&cluster, &client, "timer@nyc2").await;
 
     let crashes = crashed_nodes(&cluster).await;
     restart_with(&mut cluster, "crashing").await;
@@ -674,7 +682,7 @@ async fn an_operators_block_frees_objects_that_hang_and_reaches_a_node_that_was_
 
     assert!(cluster.roost(&["block", "trap.spring()"]).await.remarks().contains("nyc5-0"));
     cluster.roost(&["block", "GET /trap/{how}"]).await.ok();
-    client.object("trap", "b@nyc2").delete().await.unwrap();
+    delete_past_blocked_timer(&cluster, &client, "b@nyc2").await;
     assert_eq!(other.call_once::<u64>("first", "spring", &args).await.unwrap().result, 1);
     assert_blocked(other.call_once::<u64>("second", "spring", &args).await);
     start(&mut cluster, "nyc5-0", "crashing");
