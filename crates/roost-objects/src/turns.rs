@@ -288,7 +288,9 @@ impl Owner<'_> {
         self.txn.cx.counters.writes += 1;
         self.txn.cx.counters.births += u64::from(fills && was_empty);
         raise_version(&self.txn, object);
-        if only_migrates || is_of_schedule && !was_empty && !delete {
+        // Until the upgrade is finished no deadline waits for a scheduled call, so it puts the expiry off.
+        let is_upkeep = is_of_schedule && (self.txn.cx.map.wire_9_in_force() || !sends);
+        if only_migrates || is_upkeep && !was_empty && !delete {
             object.on_upkeep(time);
         } else {
             object.on_write(time);

@@ -5,6 +5,7 @@
 //! Only asks need rows of their own. The rest is read from the task queue, whichever release wrote it.
 
 use roost_api::failed::{Cause, Kind, NEVER};
+use roost_api::hidden::is_class_of_schedules;
 use roost_types::bugs::Bug;
 use roost_types::ids::ObjectKey;
 use roost_types::request::Problem;
@@ -131,8 +132,9 @@ impl Tasks<'_, '_> {
             }
             Task::Own { timer: None, .. } => true,
             Task::Own { .. } => failed().is_some() && !self.is_cancelled(object, id, task),
-            Task::Message { .. } => {
-                self.first_due(object, id) < closing.due
+            // A schedule's timer may have rung late, and only then sent its call.
+            Task::Message { from, .. } => {
+                (self.first_due(object, id) < closing.due || is_class_of_schedules(from.class()))
                     && !failed().is_some_and(|it| it.is_set_aside())
             }
             _ => false,

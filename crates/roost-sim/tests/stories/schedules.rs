@@ -26,6 +26,7 @@ macro_rules! office {
         #[derive(State)]
         pub struct $build {
             is_spoilt: Cell<bool>,
+            is_marked: Cell<bool>,
             reports: Cell<u64>,
         }
 
@@ -44,6 +45,13 @@ macro_rules! office {
             pub fn report(&mut self) {
                 assert!(!self.is_spoilt.get(), "a bug");
                 self.reports.update(|it| *it += 1);
+            }
+
+            /// Says whether it was already.
+            pub fn mark(&mut self) -> bool {
+                let was_marked = self.is_marked.get();
+                self.is_marked.set(&true);
+                was_marked
             }
 
             pub fn idle(&mut self) {}
@@ -81,7 +89,10 @@ fn office() -> ObjectKey {
 
 impl Story {
     fn new<Build: Class>(periods: &[(&str, u64)]) -> Self {
-        let sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        Self::within::<Build>(Sim::in_world(Seed(7), &metros(&[5]), 1), periods)
+    }
+
+    fn within<Build: Class>(sim: Sim, periods: &[(&str, u64)]) -> Self {
         let mut story = Self { sim, app: Arc::default(), start: Timestamp(0), deploys: 0 };
         story.deploy::<Build>(&[]);
         story.start = serde_json::from_value(story.call("now", json!({}))).unwrap();
@@ -176,6 +187,26 @@ fn a_schedule_keeps_no_data_from_expiring() {
         story.sim.run_for(secs(2));
         story.set_schedules();
         assert_eq!(story.state().0, is_kept);
+    }
+}
+
+#[test]
+fn an_expiry_passes_no_scheduled_call_that_fell_due_in_the_same_outage() {
+    for world in [
+        Sim::in_world(Seed(7), &metros(&[5]), 1),
+        Sim::before_finish_upgrade(Seed(7), &metros(&[5])),
+    ] {
+        let mut story = Story::within::<PassingOffice>(world, &[("report", 3)]);
+        story.call("mark", json!({}));
+        story.sim.run_for(secs(4));
+        assert_eq!(story.state().1, 1);
+        story.sim.nodes().for_each(|id| story.sim.kill(id));
+        story.sim.run_for(secs(10));
+        story.sim.nodes().for_each(|id| story.sim.start(id));
+        story.sim.wait_until_healthy();
+        story.sim.run_for(secs(1));
+        assert!(story.state().1 >= 2, "it has begun again from nothing");
+        assert_eq!(story.call("mark", json!({})), true, "its data is gone");
     }
 }
 
