@@ -31,6 +31,23 @@ One failure was the method's own: continuing a whole process group also woke a n
 
 The TypeScript client's tests already ran on a clock that stops with their process. Stalls of 2 to 6 s still failed three, since `Date.now`, intervals, `AbortSignal.timeout` and the tests' own timeouts ran on. All four now use that clock.
 
+## Fewer stalls
+
+CI had refused two releases' last commits. A model that reviewed the harness found that it invited the stalls that the tests then failed on.
+
+| Cause | Change |
+|---|---|
+| Over eighty nodes synced to one disk, beside tests that write 200 MB | The nodes' folders are in memory, but for the tests of disks |
+| The limit of 16 clusters bound one stage of nine | Every stage has a share of it, and so do Node's runners |
+| Each node started threads for 32 cores | It is told of eight, which still gives every kind of thread |
+| Links changed threads at random in debug builds | They do so at every eighth review |
+| A small disk really filled | [A bug](bugs/small-disk-fills-before-it-is-measured.md) |
+
+No change was measured by itself, and no test became less strict. The first run with them had a load of 90 to 140, beside compilers and testers' clusters, on a host that withheld a third of the time or more.
+Of about 1,190 real-time tests in Rust, one failed by a race, which was [a bug](bugs/crash-news-is-heard-after-the-close.md). Nine others failed every time, since they expected an old format or behaviour.
+
+The test of stalled handshakes was left as it is. It needs 300 handshakes within the door's 10 s, and passed. The failures of four tests of `backup::` and two of `bench::` were recorded with no names or output, and are untraced.
+
 ## What is left
 
 The tests of two drains at once and of a call that crashes in any way each failed once at a load of over 400, and their logs were lost. They then passed 32 and 8 runs on a busy machine, the first mostly on one shared core. Their causes are unknown.
