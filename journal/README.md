@@ -188,6 +188,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cheaper-methods](cheaper-methods.md) | What was tried to make TypeScript methods cheaper, and how little it gained |
 | [tuning-that-was-taken-back](tuning-that-was-taken-back.md) | Seven changes that won in models, and the collapse on fresh seeds after which they were reverted |
 | [beside-0-5](beside-0-5.md) | The gates on wire 8 go, and what a stop and start from 0.4.0 then meets |
+| [cost-of-the-first-fixes](cost-of-the-first-fixes.md) | The on-sale in one metro, before and after the first fixes of 0.6.0 |
 | [after-a-new-owner](after-a-new-owner.md) | Why orphans waited long after the election, and what resumes their calls sooner |
 | [busy-link-threads](busy-link-threads.md) | Why priorities, sending in mid-round and a second thread for links were not kept, and what longer rests gain |
 | [flat-profiles](flat-profiles.md) | Three small cuts, three that lost, and what is full at the door, on a hot object and in TypeScript |
