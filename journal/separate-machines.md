@@ -429,3 +429,8 @@ The seventh time's cure for late generators had gone with [the work that was not
 `586f4d0a` brought it back before the large runs. A request then cost the generators 54 to 58 µs, as on thirty, where the sixth time's cost 149. In the rough run they were 14 ms late at p99, where they had been 6.2 s. On the overloaded machines of the smooth runs they were still late, for a p99 of 265 and 450 ms.
 
 The reports all came back this time. Each machine kept a compressed summary of a few kilobytes, and the leader checked one run while the next began. Gathering the samples, from one generator after another, still took about half of each run's three minutes.
+
+## Questions for the ninth time
+
+1. **One machine of 32 cores that does nothing else.** Where does the time go at full size on the hard seed, now that ids follow from it and any leader parts hot objects? Which of a lost site, twice the load and the rough on-sale is worst? A machine beside compilers spoils these runs.
+2. **Thirty machines,** once starved nodes and hot objects are mended. In turn with `b0f5fb7a` and beside the floor, what do near writes take, and do elections, moves and far reads come back to 0.4.0's? Only real hosts withhold time as real hosts do.

@@ -4,6 +4,7 @@ mod caller;
 mod cores;
 mod dealer;
 mod fleet;
+mod name;
 mod padding;
 mod schedule;
 mod senders;
@@ -62,7 +63,8 @@ pub fn run(
     if options.typescript {
         world.language = Language::TypeScript;
     }
-    let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms(workload, options))?;
+    let terms = runtime.block_on(terms(&world, workload, options))?;
+    let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms)?;
     let mut brief = Brief {
         world: &world,
         rng: Rng::with_seed(post.terms.seed),
@@ -82,16 +84,19 @@ pub fn run(
     generator.carry_out(plan, rng, setting)
 }
 
-fn terms(workload: &dyn Workload, options: &Options) -> Terms {
+async fn terms(world: &World, workload: &dyn Workload, options: &Options) -> Result<Terms> {
     let Options { rate, seconds, warmup, protocol, seed, typescript, .. } = options;
-    Terms {
-        run: std::iter::repeat_with(fastrand::lowercase).take(6).collect(),
-        seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
+    // A fresh seed has never run, and a follower takes its leader's name.
+    let may_repeat = seed.is_some() && options.fleet.follow.is_none();
+    let seed = seed.unwrap_or_else(|| fastrand::u32(..).into());
+    Ok(Terms {
+        run: if may_repeat { name::claim(world, seed).await? } else { name::of(seed, 1) },
+        seed,
         settings: format!(
             "{workload:?}{} at {rate:?} for {warmup}+{seconds} s over {protocol:?}",
             if *typescript { " in TypeScript" } else { "" }
         ),
-    }
+    })
 }
 
 struct Generator<'a> {

@@ -1,5 +1,6 @@
 //! `roost bench` on real clusters. These runs are too small and short to say anything of speed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -29,6 +30,22 @@ async fn two_generators_make_one_checked_run_with_the_traffic_of_one() {
     assert!(alone["requests"].as_u64() > Some(300));
     assert_eq!(together["requests"], alone["requests"]);
     assert_eq!(together["check"], alone["check"]);
+}
+
+#[tokio::test]
+async fn a_seed_fixes_the_ids_and_its_second_run_on_one_cluster_has_others() {
+    let job = "register --objects 3 --rate 20 --seconds 1 --seed 5";
+    let registers = async |cluster: &Cluster| {
+        assert_eq!(bench(cluster, job).await["passed"], true);
+        let listed = cluster.roost(&["list", "register", "--json"]).await.json();
+        BTreeSet::from_iter(listed.as_array().unwrap().iter().map(|it| it["id"].to_string()))
+    };
+    let first = registers(&Cluster::dev().await).await;
+    assert_eq!(first.len(), 3, "{first:?}");
+
+    let other = Cluster::dev().await;
+    assert_eq!(registers(&other).await, first);
+    assert_eq!(registers(&other).await.len(), 6);
 }
 
 #[tokio::test]
