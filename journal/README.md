@@ -250,4 +250,5 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
 | [short-manual](short-manual.md) | What left the manual, and the tuned rules that it used to give |
 | [schedules-and-visits-outlast-data](schedules-and-visits-outlast-data.md) | Each schedule is a sender of its own, and nobody leaves just after a delete; what the owner must know of both |
+| [shared-hosts](shared-hosts.md) | The instrument withholds time as real hosts do, and a starved node no longer makes itself slower |
 | [details/](details) | The mechanism and rare cases that left the manual in its second cut |

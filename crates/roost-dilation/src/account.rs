@@ -51,6 +51,8 @@ totals! {
     /// The part of that which ran far ahead of the clock, since the thread made no call that could
     /// pace it. Other threads may have seen its results too early.
     unpaced,
+    /// Time for which it had work, and its shared host gave it no core.
+    withheld,
     /// Time that it could not make up after waiting for a real core.
     lost,
     /// Sleeps and waits that ran to their end.
@@ -95,8 +97,12 @@ impl Account {
 
     /// The thread's name when it first read the clock or waited.
     pub fn name(&self) -> String {
-        let bytes = self.name.iter().map(|it| it.load(Relaxed)).take_while(|&byte| byte != 0);
+        let bytes = self.raw_name().into_iter().take_while(|&byte| byte != 0);
         String::from_utf8_lossy(&bytes.collect::<Vec<_>>()).into_owned()
+    }
+
+    pub fn raw_name(&self) -> [u8; 16] {
+        self.name.each_ref().map(|it| it.load(Relaxed))
     }
 }
 
@@ -104,6 +110,11 @@ impl Totals {
     /// How late a sleep or a wait ended, on average.
     pub fn lateness(self) -> Nanos {
         self.late / self.timed_wakes.max(1)
+    }
+
+    /// Of the time for which it wanted to run.
+    pub fn withheld_share(self) -> f64 {
+        self.withheld as f64 / (self.withheld + self.charged).max(1) as f64
     }
 
     pub fn lost_share(self) -> f64 {

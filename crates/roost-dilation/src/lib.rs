@@ -7,11 +7,13 @@
 mod account;
 mod clock;
 mod handicap;
+mod hosts;
 mod world;
 
 pub use account::{Account, Counter, Totals};
 pub use clock::{Clock, Pace};
 pub use handicap::{Handicap, Slowness};
+pub use hosts::{Host, Prices, SharedHosts, Withholding};
 pub use world::World;
 
 /// A moment on a monotonic clock, or a span.
@@ -29,7 +31,7 @@ pub const FREE_VARIABLE: &str = "ROOST_DILATION_FREE";
 /// How long a durable write or a sync takes, as on the test bed's slower disks.
 pub const SYNC: Nanos = 300 * MICRO;
 /// How long an idle thread takes to wake.
-pub const WAKE_UP: Nanos = 25 * MICRO;
+const WAKE_UP: Nanos = 25 * MICRO;
 
 /// The machine's monotonic clock, for a process that is not itself dilated.
 #[expect(unsafe_code, reason = "the standard library hides the clock's value")]

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use crate::{Account, Clock, Handicap, Nanos, real_now};
+use crate::{Account, Clock, Handicap, Nanos, SharedHosts, real_now};
 
 /// For all the threads that a run ever starts. Only those in use take memory.
 const ACCOUNTS: usize = 1 << 20;
@@ -17,6 +17,7 @@ const ACCOUNTS: usize = 1 << 20;
 pub struct World {
     pub clock: Clock,
     pub handicap: Handicap,
+    pub hosts: SharedHosts,
     opened: AtomicUsize,
     accounts: [Account; ACCOUNTS],
 }

@@ -86,6 +86,13 @@ impl Cluster {
         Ok(())
     }
 
+    pub fn nodes_that_limped(&self) -> Vec<String> {
+        let has_limped = |node: &&Node| {
+            fs::read_to_string(self.log_of(node)).is_ok_and(|log| log.contains("this node limps"))
+        };
+        self.nodes.iter().filter(has_limped).map(|node| node.name.clone()).collect()
+    }
+
     fn log_of(&self, node: &Node) -> PathBuf {
         self.folder.join(&node.name).join("node.log")
     }

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use crate::options::{Loss, Options};
 
@@ -21,6 +20,8 @@ pub const CONNECTIONS: u32 = 4;
 
 pub struct Load {
     pub topology: PathBuf,
+    pub rtt_ms: Vec<Vec<f64>>,
+    pub seed: u64,
     pub sites: u32,
     pub nodes_per_site: u32,
     pub cores: u32,
@@ -54,6 +55,7 @@ impl Load {
         }
         extras.extend_from_slice(&options.bench);
         Ok(Self {
+            seed,
             nodes_per_site: options.nodes_per_site,
             cores: options.cores,
             rate: options.rate.unwrap_or(peak.rate),
@@ -70,20 +72,26 @@ impl Load {
     /// It never changes, so that its cost shows the machine's state alone.
     pub fn canary(options: &Options) -> Result<Self> {
         let peak = Self::peak_on(&options.root.join("topologies/one-metro.json"), options.seconds)?;
-        Ok(Self { extras: ["--seed=1", "--slow-links=0"].map(String::from).into(), ..peak })
+        Ok(Self {
+            extras: vec![format!("--seed={}", peak.seed), "--slow-links=0".to_owned()],
+            ..peak
+        })
     }
 
     fn peak_on(topology: &Path, seconds: u32) -> Result<Self> {
         #[derive(Deserialize)]
         struct Topology {
-            sites: Vec<IgnoredAny>,
+            rtt_ms: Vec<Vec<f64>>,
         }
         let read = || anyhow::Ok(serde_json::from_slice::<Topology>(&std::fs::read(topology)?)?);
-        let sites =
-            read().with_context(|| format!("cannot read {}", topology.display()))?.sites.len();
+        let Topology { rtt_ms } =
+            read().with_context(|| format!("cannot read {}", topology.display()))?;
+        let sites = rtt_ms.len();
         let share = |full: u32| (u64::from(full) * sites as u64 / u64::from(FULL_SITES)) as u32;
         Ok(Self {
             topology: topology.to_owned(),
+            rtt_ms,
+            seed: 1,
             sites: sites as u32,
             nodes_per_site: 1,
             cores: 8,

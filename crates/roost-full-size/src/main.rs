@@ -8,6 +8,7 @@ mod builds;
 mod cluster;
 mod doubts;
 mod fit;
+mod floor;
 mod generator;
 mod isolation;
 mod load;

@@ -61,6 +61,9 @@ pub struct Options {
     #[arg(long, value_name = "N", help_heading = "The cluster")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub browsers: Option<u16>,
+    /// Hosts withhold a third of each thread's time, and packets, wake-ups and syncs are dearer
+    #[arg(long, conflicts_with = "fit", help_heading = "The cluster")]
+    pub shared_hosts: bool,
 
     /// Lose the busiest sale's site and one more machine, half a second into the measured time
     #[arg(long, value_name = "HOW", help_heading = "Faults")]

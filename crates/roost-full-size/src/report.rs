@@ -5,14 +5,16 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use roost_dilation::SECOND;
+use roost_dilation::{Host, SECOND};
 use serde::Serialize;
 use serde_json::Value;
 
 use crate::cluster::Node;
 use crate::doubts::{self, Evidence};
 use crate::fit::Fit;
+use crate::floor::Floor;
 use crate::generator::BenchReport;
+use crate::load::Load;
 use crate::machine::GIB;
 use crate::meter::Work;
 use crate::options::{Ailment, Options};
@@ -25,6 +27,9 @@ pub struct Measured {
     pub work: Work,
     pub peaks: BTreeMap<u32, f64>,
     pub nodes: Vec<Node>,
+    /// One for each node, if hosts are shared.
+    pub hosts: Vec<Host>,
+    pub limped: Vec<String>,
     pub generator: u32,
     pub canary: Option<Vec<u32>>,
     pub checkpointed: BTreeSet<u32>,
@@ -66,6 +71,9 @@ pub struct Dilated {
     pub lost_share: f64,
     pub memory_gib: f64,
     pub slow_machine: Option<(String, Ailment)>,
+    pub shared_hosts: Option<SharedHosts>,
+    /// At any time up to the last answer.
+    pub nodes_that_limped: Vec<String>,
     pub cpu_micros_per_request: f64,
     pub bytes_between_nodes_per_request: f64,
     pub packets_per_request: f64,
@@ -74,6 +82,15 @@ pub struct Dilated {
     pub busiest_nodes: Vec<NodeLoad>,
     pub canary: Option<Canary>,
     pub fit: Option<Fit>,
+}
+
+#[derive(Serialize)]
+pub struct SharedHosts {
+    /// Of the time for which the nodes' threads wanted to run.
+    pub withheld_share: f64,
+    /// The nodes that lost most of it.
+    pub starved: Vec<String>,
+    pub floor: Option<Floor>,
 }
 
 /// How many nodes ended one in the measured time.
@@ -95,6 +112,7 @@ impl Report {
     /// Takes the main cluster's report, and then the canary's if there is one.
     pub fn new(
         options: &Options,
+        load: &Load,
         sitting: Sitting,
         measured: Measured,
         reports: Vec<BenchReport>,
@@ -130,6 +148,8 @@ impl Report {
             lost_share: totals.lost_share(),
             memory_gib: measured.memory_bytes as f64 / GIB,
             slow_machine: measured.slowed.clone().zip(options.slow_machine),
+            shared_hosts: options.shared_hosts.then(|| measured.shared_hosts(load)),
+            nodes_that_limped: measured.limped.clone(),
             cpu_micros_per_request: totals.charged as f64 / 1e3 / requests,
             bytes_between_nodes_per_request: (totals.bytes_sent - bytes_to_clients) as f64
                 / requests,
@@ -166,6 +186,18 @@ impl Report {
 }
 
 impl Measured {
+    fn shared_hosts(&self, load: &Load) -> SharedHosts {
+        let starved = self.nodes.iter().filter(|it| self.work.of([it.pid]).withheld_share() > 0.5);
+        // Nodes are listed site by site, and the floor has one in each.
+        let hosts =
+            Vec::from_iter(self.hosts.iter().copied().step_by(load.nodes_per_site as usize));
+        SharedHosts {
+            withheld_share: self.work.of(self.nodes.iter().map(|it| it.pid)).withheld_share(),
+            starved: starved.map(|node| node.name.clone()).collect(),
+            floor: Floor::compute(load, &hosts),
+        }
+    }
+
     /// Busiest first.
     fn node_loads(&self) -> Vec<NodeLoad> {
         let load = |Node { name, pid, .. }: &Node| {

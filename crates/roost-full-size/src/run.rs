@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use roost_dilation::{MILLI, Nanos, SECOND, Slowness};
+use roost_dilation::{Host, MILLI, Nanos, SECOND, Slowness};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::builds::Builds;
@@ -86,7 +86,7 @@ pub fn run(
         real_cores: run.machine.cores,
         load_average,
     };
-    let report = Report::new(options, sitting, measured, reports, run.fit)?;
+    let report = Report::new(options, load, sitting, measured, reports, run.fit)?;
     options.keep.as_ref().map(|folder| report.keep(folder)).transpose()?;
     Ok(report)
 }
@@ -145,6 +145,13 @@ impl<'a> Run<'a> {
         let expected =
             self.beds.iter().map(|bed| self.machine.slowdown_for(bed.load)).sum::<f64>().max(4.0);
         self.pilot.set_pace_for(begins, expected);
+        let nodes = self.beds[0].cluster.nodes.clone();
+        let machines = if self.options.shared_hosts { nodes.len() } else { 0 };
+        let hosts = Host::draw_all(load.seed, machines);
+        self.pilot
+            .world
+            .hosts
+            .impose(begins, nodes.iter().map(|it| it.pid).zip(hosts.iter().copied()));
         let precise =
             Course { tolerance: PRECISE, least_slowdown: 1.0, most_for_loss: 3.0 * expected };
         self.follow(Course { least_slowdown: expected, ..precise }, begins + TRANSITION)?;
@@ -153,7 +160,6 @@ impl<'a> Run<'a> {
         self.pilot.say("measuring");
         let slowed =
             self.options.slow_machine.and_then(|ailment| self.slow_busiest(&warm_up, ailment));
-        let nodes = self.beds[0].cluster.nodes.clone();
         let stores = Vec::from_iter(nodes.iter().map(Node::store_changed_at));
         let profiler = self.options.keep.as_ref().filter(|_| self.options.profile);
         let profiler = profiler.map(|folder| self.start_profile(folder)).transpose()?;
@@ -180,6 +186,8 @@ impl<'a> Run<'a> {
             work,
             peaks: meter.peaks,
             nodes,
+            hosts,
+            limped: self.beds[0].cluster.nodes_that_limped(),
             generator: self.beds[0].generator.pid(),
             canary: self.beds.get(1).map(|bed| bed.pids().collect()),
             checkpointed,
@@ -192,6 +200,7 @@ impl<'a> Run<'a> {
     fn read_back(&mut self) -> Result<()> {
         self.pilot.say("reading the objects back");
         self.pilot.world.handicap.lift();
+        self.pilot.world.hosts.lift();
         self.pilot.charge = 0.0;
         let burst = self.untimed(self.beds[0].load, FAIR);
         self.pilot.set_pace(burst.least_slowdown * BURST);

@@ -4,7 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use serde_json::Value;
 
-use crate::report::{Canary, Dilated, Report};
+use crate::floor::Floor;
+use crate::report::{Canary, Dilated, Report, SharedHosts};
 use crate::threads::KindLoad;
 
 const THREADS_SHOWN: usize = 7;
@@ -67,6 +68,21 @@ impl Report {
              a request: {cpu_micros_per_request:.0} µs of CPU, {bytes_between_nodes_per_request:.0} bytes and \
              {packets_per_request:.2} packets between nodes"
         )?;
+        if let Some(SharedHosts { withheld_share, starved, floor }) = &self.dilated.shared_hosts {
+            let (percent, starved) = (withheld_share * 100.0, starved.join(", "));
+            writeln!(f, "shared hosts withheld {percent:.0}%, and over half from: {starved}")?;
+            if let Some(Floor { p50_ms, p99_ms }) = floor {
+                let times = p99 / p99_ms;
+                writeln!(
+                    f,
+                    "the floor, stalled alike: p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms; \
+                     this run's p99 is {times:.2} times that"
+                )?;
+            }
+        }
+        if let limped @ [_, ..] = &self.dilated.nodes_that_limped[..] {
+            writeln!(f, "judged to limp: {}", limped.join(", "))?;
+        }
         self.dilated.doubts.iter().try_for_each(|doubt| writeln!(f, "DOUBTFUL: {doubt}"))?;
         writeln!(f, "{}", if self.passed { "every answer was right" } else { "FAILED" })
     }

@@ -1,9 +1,10 @@
 //! This process's part in the run.
 
 use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::OnceLock;
 
-use roost_dilation::{FREE_VARIABLE, Nanos, WORLD_VARIABLE, World};
+use roost_dilation::{Account, FREE_VARIABLE, Nanos, WORLD_VARIABLE, World};
 
 use crate::kernel;
 
@@ -43,6 +44,17 @@ impl Process {
             libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => self.world.clock.wall_offset(),
             _ => 0,
         }
+    }
+
+    /// Tells one of its threads from the others, and is the same in each run, as an id is not.
+    /// It must not allocate, since the allocator reads clocks.
+    pub fn mark_of(&self, thread: &Account) -> u64 {
+        let earlier = self.world.accounts().iter().take_while(|it| !std::ptr::eq(*it, thread));
+        let namesakes =
+            earlier.filter(|it| it.pid() == self.pid && it.raw_name() == thread.raw_name());
+        let mut hasher = DefaultHasher::new();
+        (thread.raw_name(), namesakes.count()).hash(&mut hasher);
+        hasher.finish()
     }
 
     pub fn charged(&self) -> Nanos {

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use roost_dilation::{Account, MICRO, Nanos, Pace, SECOND, SYNC, WAKE_UP};
+use roost_dilation::{Account, MICRO, Nanos, Pace, Prices, SECOND, Withholding};
 
 use crate::kernel::{self, NEVER};
 use crate::pending::Pending;
@@ -57,6 +57,16 @@ pub struct Thread {
     busy_until: Nanos,
     /// No reading of the clock is lower than an earlier one.
     shown: Nanos,
+    host: OwnHost,
+    /// Work that costs nothing here, and is added to the next charge.
+    surcharge: Nanos,
+}
+
+enum OwnHost {
+    /// No host is shared yet, or any more.
+    Unasked,
+    Unshared,
+    Shared(Withholding),
 }
 
 impl Thread {
@@ -84,6 +94,8 @@ impl Thread {
             pace,
             busy_until: pace.time_at(real),
             shown: 0,
+            host: OwnHost::Unasked,
+            surcharge: 0,
         }
     }
 
@@ -114,7 +126,8 @@ impl Thread {
         if !self.process.is_charged {
             return;
         }
-        let (cost, now) = ((used as f64 * self.pace.charge) as Nanos, self.shared_time());
+        let cost = (used as f64 * self.pace.charge) as Nanos + std::mem::take(&mut self.surcharge);
+        let now = self.shared_time();
         self.busy_until += cost;
         self.account.charged.add(cost);
         self.account.unpaced.add((self.busy_until - now - LONGEST_LEAD).clamp(0, cost));
@@ -123,6 +136,31 @@ impl Thread {
         if let Some(slowness) = self.process.world.handicap.of(self.process.pid) {
             self.busy_until = slowness.delay(cost, self.busy_until);
         }
+        self.follow_hosts();
+        if let OwnHost::Shared(withholding) = &mut self.host {
+            let withheld = withholding.during(cost, self.process.world.hosts.age_at(now));
+            self.busy_until += withheld;
+            self.account.withheld.add(withheld);
+        }
+    }
+
+    fn follow_hosts(&mut self) {
+        let hosts = &self.process.world.hosts;
+        if !hosts.are_imposed() {
+            self.host = OwnHost::Unasked;
+        } else if matches!(self.host, OwnHost::Unasked) {
+            let thread = self.process.mark_of(self.account);
+            let withholding = hosts.of(self.process.pid).map(|it| it.withholding(thread));
+            self.host = withholding.map_or(OwnHost::Unshared, OwnHost::Shared);
+        }
+    }
+
+    fn prices(&self) -> Prices {
+        if matches!(self.host, OwnHost::Shared(_)) { Prices::SHARED_HOST } else { Prices::OWN_HOST }
+    }
+
+    pub fn pay_for_packet(&mut self) {
+        self.surcharge += self.prices().work_to_send;
     }
 
     /// What it has done since its last charge was the instrument's own work.
@@ -181,14 +219,15 @@ impl Thread {
     }
 
     pub fn sync_time(&self) -> Nanos {
-        if self.process.is_charged { SYNC } else { 0 }
+        if self.process.is_charged { self.prices().sync } else { 0 }
     }
 
     /// Ends a wait whose cause came at `cause`.
     fn wake(&mut self, cause: Nanos) {
         self.account.wakes.add(1);
         if self.process.is_charged && cause > self.busy_until {
-            self.busy_until = cause + WAKE_UP;
+            self.busy_until = cause + self.prices().wake_up;
+            self.surcharge += self.prices().work_to_wake;
         }
     }
 

@@ -9,8 +9,11 @@ use crate::process::Process;
 use crate::thread::{Lead, Thread};
 
 unsafe fn send_by<const N: usize>(number: c_long, arguments: [c_long; N]) -> isize {
-    let account =
-        Thread::with(|thread| (thread.keep_pace(Lead::AtInputOrOutput), thread.account).1);
+    let account = Thread::with(|thread| {
+        thread.pay_for_packet();
+        thread.keep_pace(Lead::AtInputOrOutput);
+        thread.account
+    });
     // SAFETY: they are the caller's.
     let outcome = unsafe { kernel::call(number, arguments) };
     if let (Some(account), Ok(bytes)) = (account, outcome) {
