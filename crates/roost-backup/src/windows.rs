@@ -169,7 +169,11 @@ impl Reader {
 
     /// The last time that can be restored, and the last entry of any shard. It fails if a gap, and not
     /// the end of some shard's log, is what keeps it from being later.
+    ///
+    /// The store grows while it is listed. So the last entry is sought first, and the two lie apart
+    /// only as far as some shard really was behind another, however long a listing takes.
     pub async fn latest(&self, now: Moment) -> Result<(Moment, Moment)> {
+        let end = Moment(self.end().await?.micros);
         for span in SEARCHES {
             let found = self.coverage(Window { from: now.minus(span), to: Moment::END }).await?;
             let Some(&Window { to, .. }) = found.windows.last() else { continue };
@@ -178,7 +182,8 @@ impl Reader {
                 Err(error) if !matches!(error.downcast_ref(), Some(Unrestorable::Ends(..))) => {
                     Err(self.explain(next, error).await)
                 }
-                _ => Ok((to, found.newest)),
+                // A run that has begun meanwhile may have earlier times.
+                _ => Ok((to, end.min(found.newest).max(to))),
             };
         }
         let newest =
@@ -264,4 +269,45 @@ fn intersection(ours: &[Window], theirs: &[Window]) -> Vec<Window> {
     let common = |a: &Window, b: &Window| Window { from: a.from.max(b.from), to: a.to.min(b.to) };
     let all = ours.iter().flat_map(|a| theirs.iter().map(move |b| common(a, b)));
     all.filter(|it| it.from <= it.to).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::future::poll_fn;
+    use std::pin::pin;
+
+    use super::*;
+    use crate::names::{BaseName, LogName};
+    use crate::{Access, Address, Archive, Charter, Key, Store};
+
+    #[tokio::test]
+    async fn shards_that_keep_pace_do_not_seem_apart_for_being_listed_in_turn() {
+        let disk = tempfile::tempdir().unwrap();
+        let store = Store::open(&Address::Folder(disk.path().into()), &Access::default()).unwrap();
+        let archive = Archive::claim(store, Key::generate().unwrap(), "ours").await.unwrap();
+        let shards = (0..=REQUESTS_AT_ONCE as u32).map(ShardId).collect();
+        let charter = Charter { number: 1, shards, json: "{}".into() };
+        archive.keep_charter(&charter).await.unwrap();
+        let add_to_each = |name: &dyn Fn(ShardId) -> String| {
+            for file in charter.shards.iter().map(|&shard| disk.path().join(name(shard))) {
+                fs::create_dir_all(file.parent().unwrap()).unwrap();
+                fs::write(file, "").unwrap();
+            }
+        };
+        let start = Stamp { run: 1, micros: 1 };
+        add_to_each(&|shard| BaseName { stamp: start, charter: 1, nonce: 0 }.index(shard));
+
+        let reader = Reader::open(archive).await.unwrap();
+        let (mut search, mut through) = (pin!(reader.latest(Moment(0))), start);
+        // Whenever the search waits, each log grows by a microsecond.
+        let beside_shipments = poll_fn(|context| {
+            through.micros += 1;
+            add_to_each(&|shard| LogName { after: start, through, charter: 1 }.file(shard));
+            search.as_mut().poll(context)
+        });
+        let (latest, newest) = beside_shipments.await.unwrap();
+        assert!(latest.0 > start.micros);
+        assert_eq!(latest, newest);
+    }
 }

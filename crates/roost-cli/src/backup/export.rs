@@ -76,10 +76,10 @@ pub async fn run(
         if partial {
             reader = when.leave_out_lost_shards(reader, now, !lost_stores.is_empty()).await?;
         }
-        let (reader, at) = when.resolve(reader, now).await?;
+        let (reader, at, newest) = when.resolve_with_lag(reader, now).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
-        let extent = export_past::Extent::find(&reader, (when, at), partial, lost_stores).await?;
+        let extent = export_past::Extent::find(&reader, (at, newest), partial, lost_stores).await?;
         let at = extent.at;
         let write =
             async |sink| match export_past::write((&reader, extent), filter, sink, doubts).await {

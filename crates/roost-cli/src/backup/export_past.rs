@@ -13,7 +13,7 @@ use roost_node::admin::releases::{file_in_rows, file_key};
 
 use super::continuous::get::data_in;
 use super::continuous::{
-    USUAL_SPREAD, When, check_class_names, config_of, doubt_torn_cut, print_remarks,
+    USUAL_SPREAD, check_class_names, config_of, doubt_torn_cut, print_remarks,
 };
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
@@ -34,22 +34,20 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// `at` is what `when` means for all shards. The latest time of a partial export is that of the
-    /// shards which went on the longest.
+    /// All shards have `at`, and some go on to `lacks_writes_until`. The latest time of a partial export
+    /// is that of the shards which went on the longest.
     pub async fn find(
         reader: &Reader,
-        (when, mut at): (When, Moment),
+        (mut at, lacks_writes_until): (Moment, Option<Moment>),
         may_be_partial: bool,
         lost_stores: Vec<Address>,
     ) -> Result<Self> {
-        let newest = if when.is_latest() { reader.latest(at).await?.1 } else { at };
-        let lacks_writes_until = Some(newest).filter(|it| it.since(at) > USUAL_SPREAD);
         if !may_be_partial {
             let (missing, ends) = Default::default();
             return Ok(Self { at, missing, ends, lacks_writes_until, lost_stores });
         }
         let ends = reader.ended_before(lacks_writes_until.unwrap_or(at)).await?;
-        if lacks_writes_until.is_some() {
+        if let Some(newest) = lacks_writes_until {
             let recent = ends.values().copied().filter(|&it| newest.since(it) <= USUAL_SPREAD);
             at = recent.fold(newest, Ord::min);
         }

@@ -1,6 +1,8 @@
 //! `roost backup`: its actions, and the one that stops the continuous backup.
 
-use anyhow::{Result, anyhow};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
 use roost_backup::{Address, Moment};
 use roost_config::{BackupChange, BackupPlan, ConfigChange};
 use tokio::time::{sleep, timeout};
@@ -12,6 +14,9 @@ use super::{erase, status};
 use crate::doubts::{Doubt, Doubts};
 use crate::remote::shipping::{SHIPPING_PATIENCE, SHIPPING_POLL, time_of_all_writes};
 use crate::remote::{Remote, Targeted};
+
+/// A store that is slow to read may still have every write, so only one that hangs meets this limit.
+const LONGEST_TO_READ: Duration = Duration::from_secs(45);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -66,18 +71,20 @@ async fn stop(mut remote: Remote, keys: &Keys, doubts: &Doubts) -> Result<()> {
 
 /// Waits until the store has every write of the present run up to `now`. It may be away for a while.
 async fn until_shipped(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<()> {
-    let mut trouble = anyhow!("it is behind, or does not answer");
+    let began = Instant::now();
     let look = async || {
         let (reader, _) = keys.whole_reader(store, remote.dir()).await?;
         let reader = reader.in_run(Some(remote.config.backup().number));
         reader.heed_damage().await?;
-        wait_for(&reader, now, SHIPPING_PATIENCE).await?.ok_or_else(|| anyhow!("it is behind"))
+        wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
     };
     let keep_looking = async {
-        while let Err(why) = look().await {
-            trouble = why;
-            sleep(SHIPPING_POLL).await;
+        loop {
+            match look().await {
+                Err(_) if began.elapsed() < SHIPPING_PATIENCE => sleep(SHIPPING_POLL).await,
+                outcome => return outcome.map(drop),
+            }
         }
     };
-    timeout(SHIPPING_PATIENCE, keep_looking).await.map_err(|_| trouble)
+    timeout(LONGEST_TO_READ, keep_looking).await.ok().context("it does not answer")?
 }

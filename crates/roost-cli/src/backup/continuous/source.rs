@@ -243,10 +243,6 @@ impl When {
     pub const NOW: Self = Self { time: Time::Ago(Duration::ZERO), run: None };
     pub const LATEST: Self = Self { time: Time::Latest, run: None };
 
-    pub fn is_latest(self) -> bool {
-        self.time == Time::Latest
-    }
-
     /// For a partial export.
     pub async fn leave_out_lost_shards(
         self,
@@ -264,6 +260,16 @@ impl When {
 
     /// With the reader that takes the time as it is meant.
     pub async fn resolve(self, reader: Reader, now: Moment) -> Result<(Reader, Moment)> {
+        let (reader, at, _) = self.resolve_with_lag(reader, now).await?;
+        Ok((reader, at))
+    }
+
+    /// If the latest time is meant and some shards go on for long after it, this also says until when.
+    pub async fn resolve_with_lag(
+        self,
+        reader: Reader,
+        now: Moment,
+    ) -> Result<(Reader, Moment, Option<Moment>)> {
         if let Some(run) = self.run {
             ensure!(reader.has_run(run).await?, "the backup has no run {run}");
         }
@@ -280,11 +286,12 @@ impl When {
                     eprintln!(
                         "Some shards go on to {newest}, but the last time that all have is {latest}."
                     );
+                    return Ok((reader, latest, Some(newest)));
                 }
                 latest
             }
         };
-        Ok((reader, at))
+        Ok((reader, at, None))
     }
 }
 

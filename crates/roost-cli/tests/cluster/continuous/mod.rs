@@ -7,6 +7,7 @@ mod last_writes;
 mod lost_shards;
 mod missing_files;
 mod postgres;
+mod slow_readers;
 mod stores;
 mod troubles;
 mod unreadable;
