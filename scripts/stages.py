@@ -52,9 +52,9 @@ class Runner:
     def run(self, stages: list[Stage], limit_s: float = math.inf) -> None:
         """Returns once all have ended. A failure stops only the stages that need the failed one.
 
-        A stage that still runs `limit_s` from now is stopped, and fails.
+        A stage that still runs `limit_s` after this runner was made is stopped, and fails.
         """
-        deadline = time.monotonic() + limit_s
+        deadline = self.began + limit_s
         try:
             waiting = self.start_ready(stages)
             while self.running:

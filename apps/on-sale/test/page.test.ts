@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { after, type TestContext, test } from "node:test";
+import { after, type TestContext, test as testWithoutLimit } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { startCluster } from "roost-client/testing";
 import { SEATS } from "../page/seats.js";
@@ -22,6 +22,11 @@ const shop = await openShop(cluster.dir, 0).catch(async (error) => {
 });
 const { bank, roost } = shop;
 after(() => Promise.all([browser.close(), shop.close(), cluster.stop()]));
+
+/** In Node 20, `--test-timeout` is a limit for the whole file. */
+function test(name: string, body: (t: TestContext) => Promise<void>): void {
+  testWithoutLimit(name, { timeout: 300_000 }, body);
+}
 
 async function visit(t: TestContext, sale: string, viewport = DESKTOP): Promise<Page> {
   const page = await browser.newPage({ viewport });

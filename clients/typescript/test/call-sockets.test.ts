@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import { promisify } from "node:util";
 import type { WebSocket } from "ws";
 import { type Options, Roost } from "../src/index.js";
 import { answer, fakeGateway, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 type Frame = Record<string, unknown>;
 type Log = ReturnType<Roost["object"]>;

@@ -1,9 +1,9 @@
 // Calls stay safe behind a proxy that drops the headers that it does not know.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Roost } from "../src/index.js";
 import { answer, fakeGateway, logAt, problem } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 test("a write's query repeats its headers", async (t) => {
   const gateway = await fakeGateway(t, (response) => {

@@ -1,7 +1,6 @@
 // What a proxy answers in a node's place is no answer.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Roost } from "../src/index.js";
 import {
   answer,
@@ -12,6 +11,7 @@ import {
   type Step,
   unechoed,
 } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 function page(status: number, body: string, type = "application/json"): Step {
   return (response) => response.writeHead(status, { "content-type": type }).end(body);

@@ -1,9 +1,9 @@
 // A `RoostError` of another call, which the caller's own code hands to the client.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Roost, RoostError } from "../src/index.js";
 import { answer, fakeGateway, logAt, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 const FOREIGN = new RoostError({
   status: 409,

@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import { LongDecimal, Roost } from "../src/index.js";
 import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 /** Gets past the compiler, as plain JavaScript does. */
 const loose = (value: unknown) => value as never;

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import { Roost } from "../src/index.js";
 import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 function jwt(claims: object, kid = "k"): string {
   const part = (json: object) => Buffer.from(JSON.stringify(json)).toString("base64url");

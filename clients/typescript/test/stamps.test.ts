@@ -1,8 +1,8 @@
 // Each try of a write says when it was sent, by the cluster's time.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 /** Far from the machine's own time. */
 const TIME = 5_000_000;

@@ -5,13 +5,16 @@ import "./steady-clock.js";
 
 type Body = (t: TestContext) => void | Promise<void>;
 
+/** In real time, for each test. In Node 20, `--test-timeout` is one for a whole file. */
+const LIMIT = { timeout: 600_000 };
+
 export function test(name: string, ...rest: [Body] | [{ timeout: number }, Body]): void {
   if (rest.length === 1) {
-    testInRealTime(name, rest[0]);
+    testInRealTime(name, LIMIT, rest[0]);
     return;
   }
   const [{ timeout }, body] = rest;
-  testInRealTime(name, (t) => {
+  testInRealTime(name, LIMIT, (t) => {
     const limit = AbortSignal.timeout(timeout);
     const expired = new Promise<never>((_, reject) => {
       limit.onabort = () => reject(limit.reason);

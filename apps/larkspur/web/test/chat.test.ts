@@ -1,10 +1,10 @@
 // The page's chat in a real browser.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { browser } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 async function enter(sale: string): Promise<Page> {
   const page = await browser.newPage();

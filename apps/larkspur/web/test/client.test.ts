@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { subscribe } from "node:diagnostics_channel";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
-import { test } from "node:test";
 import { Roost, type RoostError } from "roost-client";
 import { cluster, through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 function run(command: string, ...args: string[]): string {
   const env = { ...process.env, ROOST_URL: urlOf(0) };

@@ -5,13 +5,14 @@ import { Roost } from "roost-client";
 import { type DevCluster, startCluster } from "roost-client/testing";
 import type { Api } from "../src/api.js";
 import { BINARY } from "./binary.js";
+import { LIMIT } from "./limited-test.js";
 
 export let cluster: DevCluster;
 
 before(async () => {
   cluster = await startCluster(BINARY);
-});
-after(() => cluster.stop());
+}, LIMIT);
+after(() => cluster.stop(), LIMIT);
 
 export function urlOf(node: number): string {
   return cluster.nodes.at(node)?.url as string;

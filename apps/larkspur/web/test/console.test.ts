@@ -2,12 +2,16 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { test } from "node:test";
+import { afterEach } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
 import { cluster, through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
+
+// An open console goes on asking every node and drawing its map, which slows the later tests.
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
 async function open(node: number): Promise<Page> {
   const page = await browser.newPage();
@@ -82,7 +86,6 @@ test("a misspelt class is not called an object with no data", async () => {
   await page.getByText("10 of 10 nodes are up.").waitFor();
   await showData(page, "regster", "far");
   await page.getByText("The tenant has no such class.").waitFor();
-  await page.close();
 });
 
 test("an object's data shows though only one node can reach it", async () => {
@@ -99,7 +102,6 @@ test("an object's data shows though only one node can reach it", async () => {
   await page.getByText("10 of 10 nodes are up.").waitFor();
   await showData(page, "register", "reached");
   await page.getByText("within reach").waitFor();
-  await page.close();
 });
 
 const NO_TOKEN = { code: "unauthenticated", detail: "", retryable: false, outcome: "not_applied" };
@@ -135,7 +137,6 @@ test("a proxy's 200 is not taken for a node's answer", async () => {
   await page.getByText("9 of 10 nodes are up. Down: nyc2-0.").waitFor();
   await showData(page, "register", "reached");
   await page.getByText("within reach").waitFor();
-  await page.close();
 });
 
 test("a node counts behind a proxy that drops its headers", async () => {
@@ -147,7 +148,6 @@ test("a node counts behind a proxy that drops its headers", async () => {
   await page.goto(`${urlOf(0)}/console`);
   await page.getByText("10 of 10 nodes are up.").waitFor();
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await page.close();
 });
 
 test("the map shows a site go down, even the one that served the page", async () => {

@@ -1,9 +1,9 @@
 // The client follows, listens and attends, against Larkspur's chat on a real cluster.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import { Roost } from "roost-client";
 import { cluster, through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 async function post(id: string, texts: string[]): Promise<void> {
   const chat = through(0).object("chat", id);

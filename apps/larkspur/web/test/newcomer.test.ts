@@ -1,10 +1,11 @@
 // What a newcomer meets: a phone, a closed tab, a shared address, and outages.
 
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import type { BrowserContext, Locator, Page } from "playwright-core";
 import { browser, FORBIDDEN, refuseAsNode } from "./browser.js";
 import { cluster, through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 const PHONE = { width: 390, height: 664 };
 

@@ -1,10 +1,10 @@
 // The page keeps track of its buyer's holds and order, through outages and from site to site.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import { browser, FORBIDDEN, refuseAsNode } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 async function enter(sale: string, fragment = ""): Promise<Page> {
   const page = await browser.newPage();

@@ -1,10 +1,10 @@
 // The page in a real browser.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import { browser, refuseAsNode } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
+import { test } from "./limited-test.js";
 
 async function enter(sale: string, buyer: string, node: number): Promise<Page> {
   const page = await browser.newPage();

@@ -6,12 +6,13 @@ import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, test } from "node:test";
+import { after } from "node:test";
 import { promisify } from "node:util";
 import { build } from "esbuild";
 import { startCluster } from "roost-client/testing";
 import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
+import { test } from "./limited-test.js";
 import { startNginx } from "./nginx.js";
 import * as inNode from "./promise-steps.js";
 

@@ -7,10 +7,10 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
+import { test } from "./limited-test.js";
 
 const SITES = ["a", "b", "c", "d", "e"];
 

@@ -4,13 +4,14 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { after, type TestContext, test } from "node:test";
+import { after, type TestContext } from "node:test";
 import type { Page, Route } from "playwright-core";
 import { Roost } from "roost-client";
 import { startCluster } from "roost-client/testing";
 import type { Api } from "../src/api.js";
 import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
+import { test } from "./limited-test.js";
 
 let verdict = Promise.resolve(200);
 const bank = createServer(async (request, response) => {

@@ -6,13 +6,14 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
 import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
-import { after, type TestContext, test } from "node:test";
+import { after, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { Roost } from "roost-client";
 import { startCluster } from "roost-client/testing";
 import type { Api } from "../src/api.js";
 import { BINARY } from "./binary.js";
 import { browser } from "./browser.js";
+import { test } from "./limited-test.js";
 
 /** Charges wait for their answers until the bank is open. */
 const bank = { isOpen: false, charges: new Set<unknown>(), waiting: [] as ServerResponse[] };
