@@ -8,9 +8,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -20,7 +20,8 @@ use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, fsync, linkat, mkdirat, openat, renameat, statat, unlinkat,
 };
 use rustix::io::Errno;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use super::{IfPresent, Listed, Listing, NoBackup};
 use crate::key::random;
@@ -36,6 +37,14 @@ const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// By path, since a call that hangs keeps its thread for longer than anybody keeps the store open.
 static TURNS: Mutex<BTreeMap<PathBuf, Arc<Turns>>> = Mutex::new(BTreeMap::new());
+
+/// It starts a thread whenever none is idle, so a folder that hangs takes none that other stores need. And
+/// no process waits for these at its end. A new thread for each call would cost more than most calls do.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.thread_name("backup").max_blocking_threads(usize::MAX / 2);
+    builder.build().expect("it opens no file")
+});
 
 struct Turns {
     free: Arc<Semaphore>,
@@ -89,20 +98,19 @@ impl Folder {
         .await
     }
 
-    /// Each call has a thread of its own, so a folder that hangs takes none that other stores need.
     async fn call<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (folder, turn) = (self.clone(), self.turns.free.clone().acquire_owned().await?);
-        let (done, outcome) = oneshot::channel();
         let doublings = self.turns.threads.load(Relaxed) / CALLS_AT_ONCE;
         let patience = FIRST_PATIENCE * 2u32.saturating_pow(doublings as u32);
-        std::thread::Builder::new().name("backup".into()).spawn(move || {
+        let outcome = THREADS.spawn_blocking(move || {
             folder.turns.threads.fetch_add(1, Relaxed);
-            _ = done.send(work(&folder));
+            let outcome = work(&folder);
             folder.turns.threads.fetch_sub(1, Relaxed);
-        })?;
+            outcome
+        });
         // A task keeps the turn even if the caller leaves.
         let wait = tokio::spawn(async move {
             let _turn = turn;
