@@ -1,10 +1,11 @@
 //! Whatever a backup has lost, an export from it fails or is whole, and never shows an erased id.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use roost_backup::Moment;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -23,6 +24,11 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 
 fn files_of_kind(store: &Path, kind: &str) -> Vec<PathBuf> {
     files_in(store).into_iter().filter(|it| it.iter().any(|part| part == kind)).collect()
+}
+
+/// The name of a base begins with its run and its time, and that of a log with its two ends.
+fn number_in(file: &Path, position: usize) -> u64 {
+    file.file_name().unwrap().to_str().unwrap().split('-').nth(position).unwrap().parse().unwrap()
 }
 
 /// Returns a time at which it had data.
@@ -105,6 +111,24 @@ impl Backup {
         Self { cluster, disk, times: [early, late] }
     }
 
+    /// The shard's logs that lie between two others, on the same side of each base and exported time as
+    /// both. They play the same part as those, and a slower machine makes more of them.
+    fn inner_logs(&self, shard: &str) -> Vec<PathBuf> {
+        let own = |kind| {
+            let files = files_of_kind(self.disk.path(), kind).into_iter();
+            files.filter(|it| it.to_str().unwrap().contains(shard))
+        };
+        let times = self.times.iter().map(|it| it.parse::<Moment>().unwrap().0);
+        let marks = Vec::from_iter(own("bases").map(|it| number_in(&it, 1)).chain(times));
+        let mut alike = BTreeMap::<_, BTreeSet<_>>::new();
+        for log in own("log") {
+            let ends = [0, 1].map(|position| number_in(&log, position));
+            let sides = Vec::from_iter(marks.iter().map(|mark| ends.map(|end| end.cmp(mark))));
+            alike.entry(sides).or_default().insert(log);
+        }
+        alike.into_values().flat_map(|logs| logs.into_iter().skip(1).rev().skip(1)).collect()
+    }
+
     /// Each time, whole and partial.
     async fn exports(&self, options: &[&str]) -> Vec<Option<Contents>> {
         let main = self.disk.path().join("main").display().to_string();
@@ -142,9 +166,9 @@ impl Backup {
 async fn without_any_one_file_or_store_an_export_fails_or_is_whole() {
     let backup = Backup::generate(SEED).await;
     // The commands would wait for a recent time to reach the store.
-    let last: roost_backup::Moment = backup.times[1].parse().unwrap();
+    let last: Moment = backup.times[1].parse().unwrap();
     let is_old = async || {
-        let now: roost_backup::Moment = moment().await.parse().unwrap();
+        let now: Moment = moment().await.parse().unwrap();
         (now.since(last) > Duration::from_secs(15)).then_some(())
     };
     until("the times are old", is_old).await;
@@ -155,9 +179,11 @@ async fn without_any_one_file_or_store_an_export_fails_or_is_whole() {
     // Shards' files are much alike, so those of a few stand for all.
     let mut dice = fastrand::Rng::with_seed(SEED);
     let shards = [dice.u8(..8), dice.u8(8..16), dice.u8(16..20)].map(|it| format!("/shards/{it}/"));
+    let inner_logs = Vec::from_iter(shards.iter().flat_map(|it| backup.inner_logs(it)));
     let is_chosen = |file: &PathBuf| {
         let name = file.to_str().unwrap();
-        !name.contains("/shards/") || shards.iter().any(|it| name.contains(it))
+        let is_in_chosen_shard = shards.iter().any(|it| name.contains(it));
+        !name.contains("/shards/") || is_in_chosen_shard && !inner_logs.contains(file)
     };
     let chosen = |files: Vec<PathBuf>| Vec::from_iter(files.into_iter().filter(is_chosen));
     assert_eq!(backup.unnoticed_loss(&chosen(files_in(backup.disk.path())), &[]).await, None);
