@@ -48,10 +48,25 @@ Of about 1,190 real-time tests in Rust, one failed by a race, which was [a bug](
 
 The test of stalled handshakes was left as it is. It needs 300 handshakes within the door's 10 s, and passed. The failures of four tests of `backup::` and two of `bench::` were recorded with no names or output, and are untraced.
 
+## A host that is three times slower
+
+CI then refused a release's last commit, while its host withheld up to half of the processor time.
+
+| Failure | Cause | Change |
+|---|---|---|
+| An export after the time was set back was marked as lacking writes | [A bug](bugs/slow-export-calls-a-backup-behind.md) | Fixed, and the test is unchanged |
+| Three files of the shop's browser tests were ended at 180 s | Node 20 applies `--test-timeout` to a whole file. On a loaded machine they passed in about 35 to 65 s, and CI printed nothing of them. We found no hang | Each test has the limit that its file had, here and in the client and the on-sale. A file has 20 minutes |
+| The web stage took over 1,084 s | One file ran at a time, after the client's tests. The console's tests left their pages polling | Two files run at once, beside the client's tests, and those pages are closed. The page's tests took 248 s at a load of about 150 |
+| The test of missing files took 834 s | An export started a thread for each of its 1,100 calls to the folder, which is dearest on such a host. A slower machine also ships more logs to take away | The threads are reused. Of the logs that lie alike among a shard's bases and the exported times, it takes the first and the last |
+
+By itself, the reuse of threads took five exports from 8.5 s to 2.1 s, at a load of about 90. With both changes that test took 93 s, and the old one took 268 s when started at the same moment. Each was run once.
+
+The two phases had 45 and 40 minutes. A quiet machine needs about 13 and 9, so four times that would have ended the first while the second had time to spare. Now the first must end by minute 60, and the second by minute 88.
+
 ## What is left
 
 The tests of two drains at once and of a call that crashes in any way each failed once at a load of over 400, and their logs were lost. They then passed 32 and 8 runs on a busy machine, the first mostly on one shared core. Their causes are unknown.
 
 Real nodes keep real time, and a gateway gives up after 4 s. A stall that long fails any test whose client does not retry. Retrying there would hide the errors that those tests look for, so we did not.
 
-A stage that hangs is now stopped and named. The limits count from the start of each phase, since limits for single stages add up along a chain of builds, to more than CI allows.
+A stage that hangs is now stopped and named. The limits are for whole phases, since limits for single stages add up along a chain of builds, to more than CI allows.
