@@ -55,7 +55,7 @@ CI then refused a release's last commit, while its host withheld up to half of t
 | Failure | Cause | Change |
 |---|---|---|
 | An export after the time was set back was marked as lacking writes | [A bug](bugs/slow-export-calls-a-backup-behind.md) | Fixed, and the test is unchanged |
-| Three files of the shop's browser tests were ended at 180 s | Node 20 applies `--test-timeout` to a whole file. On a loaded machine they passed in about 35 to 65 s, and CI printed nothing of them. We found no hang | Each test has the limit that its file had, here and in the client and the on-sale. A file has 20 minutes |
+| Three files of the shop's browser tests were ended at 180 s | Node 20 applies `--test-timeout` to a whole file. On a loaded machine the tests of each passed in 35 to 65 s together, and none hung. CI printed nothing of them | Each test has the limit that its file had, here and in the client and the on-sale. A file has 20 minutes |
 | The web stage took over 1,084 s | One file ran at a time, after the client's tests. The console's tests left their pages polling | Two files run at once, beside the client's tests, and those pages are closed. The page's tests took 248 s at a load of about 150 |
 | The test of missing files took 834 s | An export started a thread for each of its 1,100 calls to the folder, which is dearest on such a host. A slower machine also ships more logs to take away | The threads are reused. Of the logs that lie alike among a shard's bases and the exported times, it takes the first and the last |
 
