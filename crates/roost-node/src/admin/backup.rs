@@ -23,7 +23,7 @@ use crate::control::catalog::{Name, inspect};
 use crate::control::{Control, own_request};
 use crate::reply::{Problem, Response, json};
 
-const ASKS_PER_PAGE: usize = 512;
+const ADDED_ROWS_PER_PAGE: usize = 512;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 pub(super) const OBJECTS_AT_ONCE: usize = 128;
@@ -108,25 +108,39 @@ impl Record {
         })
     }
 
-    pub fn add_asks_to(&self, asks: &mut OpenAsks) {
+    /// Calls `take` with each row whose key `is_sought`, unless it is damaged.
+    pub fn each_row(
+        &self,
+        is_sought: fn(&[u8]) -> bool,
+        mut take: impl FnMut(&ObjectKey, &Bytes, &Bytes),
+    ) {
         let Ok(object) = self.name.key() else { return };
         for (row, value) in &self.page.rows {
-            if let Some(row) = STANDARD.decode(row).ok().filter(|row| OpenAsks::may_be_in(row))
+            if let Some(row) = STANDARD.decode(row).ok().filter(|row| is_sought(row))
                 && let Ok(value) = STANDARD.decode(value)
             {
-                asks.add(&object, &row, &value.into());
+                take(&object, &row.into(), &value.into());
             }
         }
     }
 
+    pub fn add_asks_to(&self, asks: &mut OpenAsks) {
+        self.each_row(OpenAsks::may_be_in, |object, row, value| asks.add(object, row, value));
+    }
+
     /// The record, and after an object's last the pages that say which answers it awaits.
     pub fn with_asks(self, asks: &OpenAsks) -> Vec<Self> {
-        let object = self.name.key().ok().filter(|_| self.page.last);
-        let rows = object.iter().flat_map(|object| asks.rows_of(object));
+        let object = self.name.key().ok();
+        self.followed_by(object.iter().flat_map(|object| asks.rows_of(object)))
+    }
+
+    /// The record, and after an object's last some pages with these small rows.
+    pub fn followed_by(self, rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Self> {
+        let rows = rows.take_while(|_| self.page.last);
         let rows =
             Vec::from_iter(rows.map(|(row, it)| (STANDARD.encode(row), STANDARD.encode(it))));
         let mut records = vec![self];
-        for rows in rows.chunks(ASKS_PER_PAGE) {
+        for rows in rows.chunks(ADDED_ROWS_PER_PAGE) {
             let before = records.last_mut().expect("there is a first");
             let mut next = before.clone();
             (before.page.last, next.page.first, next.page.rows) = (false, false, rows.to_vec());

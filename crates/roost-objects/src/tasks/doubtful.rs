@@ -1,8 +1,9 @@
 //! Keeps for an operator each message that a partial export cannot vouch for.
 //!
 //! It was on its way to a missing shard, and its receiver has come from there, perhaps with the message
-//! already applied. The export marks it in the receiver's rows. When it arrives again it becomes failed
-//! work, which runs only if an operator retries it, and holds up no other message.
+//! already applied. The export, or an import that fills its gaps, marks it in the receiver's rows.
+//! When it arrives again it becomes failed work, which runs only if an operator retries it, and holds up
+//! no other message.
 
 use bytes::Bytes;
 use roost_api::limits::RESTORE_GAP;

@@ -32,7 +32,7 @@ pub(super) const COUNTS_ROW: &[u8] = b"xc";
 pub(super) const BLOCKER: &[u8] = b"xb";
 /// Sender, a zero and a task's row: a message that waits behind that one.
 pub(super) const BEHIND: &[u8] = b"xq";
-/// The digest of a message or a reply that may have been here before: nothing. Only exports make these.
+/// The digest of a message or a reply that may have been here before: nothing. Only restores make these.
 pub(super) const DOUBTFUL: &[u8] = b"xd";
 
 /// A new owner tries this much of an object's work at once, so that its requests pass between.

@@ -1,14 +1,16 @@
 //! Fills the gaps of a partial export with an earlier export's objects, as data alone.
 //!
 //! They go in with the partial file, before any of its work starts. Otherwise a message to one of
-//! them would find its id empty, and create it anew.
+//! them would find its id empty, and create it anew. One that they may have had already is marked.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use roost_core::owner::backup::{FileId, WorkFilter};
+use bytes::Bytes;
+use roost_core::ids::ObjectKey;
+use roost_core::owner::backup::{FileId, MailInDoubt, WorkFilter};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::control::catalog::Name;
@@ -25,6 +27,8 @@ pub struct Filling {
     tenants: Vec<String>,
     choice: Choice,
     keeps_timers: bool,
+    /// By receiver, the rows that keep a message from applying twice.
+    marks: BTreeMap<Name, Vec<Bytes>>,
 }
 
 /// Which of the earlier file's objects are taken.
@@ -48,16 +52,32 @@ impl Filling {
             partial.context("the first file is not partial, so it has no gaps to fill")?;
         let (header, file, Contents { tenants, .. }) = super::source::open_checked(path)?;
         ensure!(header.cluster == partial_header.cluster, "it is an export of another cluster");
-        let survivors = Reader::records_of(partial_file)?.map(|it| Ok(digest(&it?.name)));
-        let survivors = survivors.collect::<Result<_>>()?;
+        // It would have the effects of work that the partial file has yet to do.
+        ensure!(
+            header.time()? <= partial_header.time()?,
+            "it is of a later time than the partial file. Import it in place of that, or name an earlier one"
+        );
+        let (mut survivors, mut mail) = (HashSet::new(), MailInDoubt::default());
+        for record in Reader::records_of(partial_file)? {
+            let record = record?;
+            survivors.insert(digest(&record.name));
+            // A file of one class brings no messages.
+            if partial_header.only_class.is_none() {
+                record.each_row(MailInDoubt::may_be_in, |it, row, item| {
+                    mail.add_later(it, row, item)
+                });
+            }
+        }
         let choice = Choice { partial, only_class: partial_header.only_class.clone(), survivors };
 
-        let (mut taken, mut has_work) = (0, false);
+        let (mut taken, mut has_work) = (HashSet::new(), false);
         let mut filter = WorkFilter::new(timers == Some(Timers::Then));
         for record in Reader::records_of(&file)? {
             let mut record = record?;
+            record
+                .each_row(MailInDoubt::may_be_in, |it, row, item| mail.add_earlier(it, row, item));
             if choice.takes(&record) {
-                taken += u64::from(record.page.last);
+                taken.insert(digest(&record.name));
                 has_work |= record.has_work();
                 // Its asks are left out, so nobody may wait for their answers.
                 record.drop_work(&mut filter);
@@ -72,9 +92,22 @@ impl Filling {
             "its messages and effects cannot be restored. To import its data without them, add \
              `--timers then` for its timers, or `--timers now` for none"
         );
-        eprintln!("{taken} objects of the missing shards go back to {}.", header.began);
-        let tenants = Vec::from_iter(tenants);
-        Ok(Self { header, file, tenants, choice, keeps_timers: timers == Some(Timers::Then) })
+        eprintln!("{} objects of the missing shards go back to {}.", taken.len(), header.began);
+        let may_lack = |sender: &ObjectKey| {
+            header.cut.is_none()
+                || header.partial.is_some()
+                || header.only_class.as_ref().is_some_and(|it| it != sender.class())
+        };
+        let mut marks = BTreeMap::new();
+        for (receiver, (rows, doubts)) in mail.into_marks(may_lack) {
+            let receiver = Name::from(&receiver);
+            if taken.contains(&digest(&receiver)) {
+                doubts.iter().for_each(|it| eprintln!("Check: {}.", printable(&it.to_string())));
+                marks.insert(receiver, rows);
+            }
+        }
+        let (tenants, keeps_timers) = (Vec::from_iter(tenants), timers == Some(Timers::Then));
+        Ok(Self { header, file, tenants, choice, keeps_timers, marks })
     }
 
     /// A file does not say whether it was exported with `--tenant`, so this names the tenants that it has.
@@ -102,10 +135,14 @@ impl Filling {
         let records = Reader::records_of(&self.file)?;
         let taken = records.filter(|it| it.as_ref().map_or(true, |it| self.choice.takes(it)));
         let mut filter = WorkFilter::new(self.keeps_timers);
-        Ok(taken.map(move |record| {
-            let mut record = record?;
-            record.drop_work(&mut filter);
-            Ok(record)
+        Ok(taken.flat_map(move |record| match record {
+            Ok(mut record) => {
+                record.drop_work(&mut filter);
+                let marks = self.marks.get(&record.name).into_iter().flatten();
+                let pages = record.followed_by(marks.map(|row| (row.clone(), Bytes::new())));
+                pages.into_iter().map(Ok).collect()
+            }
+            Err(error) => vec![Err(error)],
         }))
     }
 }
@@ -127,16 +164,20 @@ impl Choice {
 
 #[cfg(test)]
 mod tests {
+    use base64::Engine;
+    use base64::engine::general_purpose::STANDARD;
+    use roost_core::codec;
     use serde_json::json;
 
     use super::*;
     use crate::backup::format::{RecordWriter, Writer};
     use crate::backup::import::source::open_checked;
 
+    const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/held-orders-of-0.4.0.jsonl");
+
     #[test]
     fn work_that_is_left_out_does_not_count_as_the_files() {
-        let earlier =
-            Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/held-orders-of-0.4.0.jsonl"));
+        let earlier = Path::new(SAMPLE);
         let (mut header, file, whole) = open_checked(earlier).unwrap();
         let sites = Vec::from_iter(Reader::records_of(&file).unwrap().map(|it| it.unwrap().site));
         let partial = json!({"missing": {"shards": [], "sites": sites}, "only_tenant": null});
@@ -150,5 +191,58 @@ mod tests {
             (contents.objects, whole.has_work, contents.has_work),
             (whole.objects, true, false)
         );
+    }
+
+    type Row = (String, String);
+
+    fn row(prefix: &[u8], number: &[u8], value: &[u8]) -> Row {
+        let receiver = ObjectKey::new("default", "account", "lost").unwrap();
+        (STANDARD.encode([prefix, receiver.as_bytes(), number].concat()), STANDARD.encode(value))
+    }
+
+    fn awaited() -> Row {
+        row(b"w", &[], &[])
+    }
+
+    /// A reply for the account, in a row as it waits, or as an export puts it back.
+    fn mail(callback: &str, is_under_way: bool) -> Row {
+        let number = vec![0; if is_under_way { 25 } else { 9 }];
+        row(b"m", &number, &codec::encode(&(1_u8, callback, "{}")))
+    }
+
+    fn file(header: &Header, objects: &[(&str, &[Row])]) -> tempfile::NamedTempFile {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut writer = Writer::begin(file.as_file(), header).unwrap();
+        for (id, rows) in objects {
+            let record = json!({
+                "tenant": "default", "class": "account", "id": id, "site": id, "pinned": false,
+                "confined_to": [], "version": 1, "schema": 1, "time": 0, "serial": 0, "first": true,
+                "last": true, "rows": rows,
+            });
+            writer.write(&serde_json::from_value(record).unwrap()).unwrap();
+        }
+        writer.finish().unwrap();
+        file
+    }
+
+    /// How many marks the lost account gets, if its sender had these rows earlier and later.
+    fn marks(earlier: &[Row], later: &[Row]) -> usize {
+        let (mut header, ..) = open_checked(Path::new(SAMPLE)).unwrap();
+        let earlier = file(&header, &[("kept", earlier), ("lost", &[])]);
+        let partial = json!({"missing": {"shards": [], "sites": ["lost"]}, "only_tenant": null});
+        header.partial = Some(serde_json::from_value(partial).unwrap());
+        let later = file(&header, &[("kept", later)]);
+        let partial = (&header, later.as_file());
+        let filling = Filling::open(earlier.path(), None, partial, &mut Contents::default());
+        filling.unwrap().records().unwrap().map(|it| it.unwrap().page.rows.len()).sum()
+    }
+
+    #[test]
+    fn mail_is_marked_unless_the_earlier_file_shows_that_it_was_undelivered() {
+        let under_way = [awaited(), mail("paid", true), mail("refunded", false)];
+        assert_eq!(marks(&[awaited()], &under_way), 1, "it may have been applied");
+        assert_eq!(marks(&[awaited(), mail("paid", true)], &under_way), 0, "it had not arrived");
+        assert_eq!(marks(&[awaited(), mail("paid", false)], &under_way), 0, "it had not left");
+        assert_eq!(marks(&[], &under_way), 0, "it had not been sent");
     }
 }
