@@ -1,9 +1,15 @@
-# Sends that a callback refuses pass the cap
+# Sends that a callback refused shut their object
 
-**Open.** A model tester found it, on real processes of a build of 0.6.0. It came with the fix that keeps such sends, which 0.5.0 dropped with no trace. That was worse, so the fix stays.
+Found by a model tester. [Keeping those refusals](refusal-by-callback-vanishes.md) brought it, so no release has it.
 
-**How to show it.** Have one object send 104,000 messages to another, whose method leaves its answer to a callback that refuses. All are kept. Another client's call that sends a message then gets 429 until an operator discards them.
+**How it showed.** A hall's callback refused 104,000 bookings. All were kept, and the hall's clients then got 429 for each call that added work.
 
-**Cause.** `keep_send_refused_later` does not look at `MAX_REFUSED_SENDS`. By then the message has been acknowledged, so its sender can no longer be held up.
+**Cause.** Only a refusal by the method itself looked at the limit of 50,000. When a callback refuses, the message has long been acknowledged, so no sender can be held up.
 
-**A fix to try.** While refusals are full, fail the turn of a `send` that leaves its answer to a callback.
+**Fix.** The turn of a `send` or a timer that leaves its answer to a callback fails while there might be no room, which holds its sender up. Each answer that the object awaits counts as a refusal to come.
+
+**Options.** To count only refusals lets any number of sends in while a slow service has yet to answer the first. To leave refusals out of the clients' limit bounds nothing.
+
+**Cost.** At the limit, a send is held up though its callback might have accepted it. The count of awaited answers includes receivers that owe an acknowledgement.
+
+**Test.** `later_refusals::a_receiver_that_is_full_of_them_holds_up_the_sender_of_the_next`.

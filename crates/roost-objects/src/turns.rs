@@ -225,6 +225,7 @@ impl Owner<'_> {
         result: Result<Completion, Failure>,
     ) {
         let result = result.and_then(|done| done.checked(has_callback(&due.task)));
+        let result = result.and_then(|it| self.tasks().check_room_for_refusal(object, &due, it));
         let Completion { result, mut changes, ending } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,

@@ -4,13 +4,13 @@
 //! In every other way the object behaves as if it had ended.
 
 use roost_api::failed::{Cause, History, Kind, NEVER};
-use roost_api::runtime::{Call, Failure, Message};
+use roost_api::runtime::{Call, Completion, Failure, Message};
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
 use super::backlog::BACKLOG_FOR_REQUESTS;
 use super::failed::FailedWork;
-use super::queue::Task;
+use super::queue::{DueTask, Task};
 use crate::object::Object;
 use crate::rows::{Lineage, LineageStep, TaskId};
 
@@ -87,6 +87,30 @@ impl Tasks<'_, '_> {
             )),
             false => failure,
         }
+    }
+
+    /// Fails the turn of a `send` or a timer that leaves its answer to a callback, if a refusal might
+    /// find no room. By then nobody could be held up. So each answer that is owed counts as one.
+    pub fn check_room_for_refusal(
+        &self,
+        object: &Object,
+        DueTask { id, task, .. }: &DueTask,
+        turn: Completion,
+    ) -> Result<Completion, Failure> {
+        let taken = || {
+            self.failed_counts(&object.key).of(Cause::Errored) + u64::from(object.header.awaited)
+        };
+        let is_full = turn.changes.answered_by.is_some()
+            && (task.is_send() || task.is_timer())
+            && taken() >= MAX_REFUSED_SENDS
+            && !self.failed_work(object, id.serial).is_some_and(|it| it.is_refused_send());
+        if !is_full {
+            return Ok(turn);
+        }
+        Err(Failure::TooLarge(format!(
+            "its object has {MAX_REFUSED_SENDS} refused sends and answers that it awaits, and a \
+             callback could refuse this one too"
+        )))
     }
 
     /// Release 0.4.0 made a refused send due after a week, to drop it. Says whether this was one.

@@ -84,7 +84,7 @@ fn only_failed(sim: &mut Sim, object: &ObjectKey) -> FailedReport {
 }
 
 /// The sum of the nodes' gauges.
-fn count_failed(sim: &Sim) -> u64 {
+pub fn count_failed(sim: &Sim) -> u64 {
     let cores = sim.nodes().filter_map(|id| sim.core(id));
     cores.map(|core| core.owners().failed_work().total()).sum()
 }

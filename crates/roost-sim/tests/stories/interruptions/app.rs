@@ -48,6 +48,10 @@ impl Books {
         turn.send(&hall, Hall::CALL.pay());
     }
 
+    pub fn send_payments(&mut self, turn: &mut Turn<Self>, hall: String, count: u64) {
+        (0..count).for_each(|_| turn.send(&hall, Hall::CALL.pay()));
+    }
+
     pub fn decline(&mut self) -> Result<(), Trouble> {
         Err(Trouble::Declined)
     }
