@@ -12,6 +12,6 @@ Found by a model tester.
 
 **Cost.** One idempotency record for each change of a secret.
 
-**What stays.** By reading, a late copy of `roost retire` for a deployed app, of an order on failed work, or of a put-back's placement is still carried out again.
+**Elsewhere.** [Three more orders](late-orders-are-carried-out-again.md) had the same mistake.
 
 **Test.** `a_late_copy_of_a_request_does_not_bring_a_removed_secret_back`.

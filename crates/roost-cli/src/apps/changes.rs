@@ -20,7 +20,13 @@ pub async fn make(remote: &mut Remote, tenant: &str, change: AppChange) -> Resul
 }
 
 pub async fn record(remote: &mut Remote, tenant: &str, change: AppChange) -> Result<()> {
-    let app = super::ask(remote, tenant, "change", &change).await?;
+    // A node knows a late copy by the same change among those that have followed this one.
+    let after = remote.config.apps.get(tenant).map(|it| it.deploy).unwrap_or_default();
+    let action = match change {
+        AppChange::Retire(_) | AppChange::Import(_) => format!("change?{}{}", apps::AFTER, after.0),
+        _ => "change".to_owned(),
+    };
+    let app = super::ask(remote, tenant, &action, &change).await?;
     remote.config.apps.insert(tenant.into(), app);
     Ok(())
 }

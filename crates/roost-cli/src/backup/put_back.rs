@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use super::spool::Spool;
 use super::{apps, shapes};
 use crate::apps::class_names::require_compiled_in;
-use crate::operator::random_bytes;
+use crate::operator::{hex, random_bytes};
 use crate::output::printable;
 use crate::remote::{Gateways, Remote};
 
@@ -343,7 +343,9 @@ impl LiveObject {
         pages: Pages,
     ) -> Result<PageNumber> {
         if let Some(placement) = placement {
-            self.ask::<Version>(PutBackOrder::Place(placement)).await.context("cannot place it")?;
+            // One key for all tries, or a late copy of the first would pass for a new order.
+            let (order, key) = (PutBackOrder::Place(placement), hex(&random_bytes::<16>()?));
+            self.ask_under::<Version>(Some(&key), order).await.context("cannot place it")?;
         }
         let mut number = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
         for page in pages.read()? {
@@ -359,13 +361,25 @@ impl LiveObject {
         self.ask(PutBackOrder::Step(Packed(step))).await
     }
 
-    /// Repeats the order for as long as that may help, since the object takes it only once.
     async fn ask<R: DeserializeOwned>(&self, order: PutBackOrder) -> Result<R, Error> {
+        self.ask_under(None, order).await
+    }
+
+    /// Repeats the order for as long as that may help, since the object takes it only once.
+    async fn ask_under<R: DeserializeOwned>(
+        &self,
+        key: Option<&str>,
+        order: PutBackOrder,
+    ) -> Result<R, Error> {
         let request =
             PutBackRequest { name: self.name.clone(), birth_site: self.birth_site, order };
-        let began = Instant::now();
+        let (began, path) = (Instant::now(), "/v1/admin/put-back");
         loop {
-            match self.gateway.request(Method::PUT, "/v1/admin/put-back", &request).await {
+            let answer = match key {
+                Some(key) => self.gateway.request_once(key, Method::PUT, path, &request).await,
+                None => self.gateway.request(Method::PUT, path, &request).await,
+            };
+            match answer {
                 Err(error) if error.is_passing() && began.elapsed() < PATIENCE => {
                     tokio::time::sleep(super::shards::PAUSE).await;
                 }

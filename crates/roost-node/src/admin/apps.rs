@@ -19,6 +19,8 @@ use crate::hub::file_work::beside;
 use crate::reply::{Methods, Problem, Response, json, parse};
 
 const PREFIX: &str = "/v1/admin/apps/";
+/// A query that gives the app's last change, as its command saw that.
+pub const AFTER: &str = "after=";
 /// A command takes a node that is silent for much longer to be down.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -92,7 +94,10 @@ pub(super) async fn serve(
                 format!("an app's declarations take at most {} MiB", MAX_CHANGE_BYTES >> 20);
             return Err(Problem::new(413, "too_large", detail));
         }
-        "change" => json(&change(node, tenant, parse(body)?, request.extensions().get()).await?),
+        "change" => {
+            let after = request.uri().query().and_then(|it| it.strip_prefix(AFTER)?.parse().ok());
+            json(&change(node, tenant, (parse(body)?, after), request.extensions().get()).await?)
+        }
         "report" => json(&report(node, tenant, parse(body)?).await),
         "log" => json(&read_log(node, tenant, parse(body)?).await),
         "secret" => json(&secrets::set(node, tenant, parse(body)?, once(request)?).await?),
@@ -105,7 +110,7 @@ pub(super) async fn serve(
 async fn change(
     node: &Control,
     tenant: &str,
-    change: AppChange,
+    (change, after): (AppChange, Option<usize>),
     caller: Option<&Caller>,
 ) -> Result<TenantApp, Problem> {
     if let AppChange::Deploy(deploy) = &change
@@ -114,7 +119,7 @@ async fn change(
         return Err(Problem::new(422, "bad_amendment", "the cluster lacks a file of the release"));
     }
     while let config = node.folder().config()
-        && !is_repeat(&config, tenant, &change)
+        && !is_repeat(&config, tenant, &change, after)
     {
         let mut change = change.clone();
         if let AppChange::Deploy(deploy) = &mut change {
@@ -148,10 +153,15 @@ async fn change(
     Ok(node.folder().config().apps.get(tenant).cloned().unwrap_or_default())
 }
 
-fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {
+fn is_repeat(
+    config: &ClusterConfig,
+    tenant: &str,
+    change: &AppChange,
+    after: Option<usize>,
+) -> bool {
     let is_same = |made: &AppChange| match (made, change) {
-        // A name may be retired more than once. Any other change has a nonce, or names the one before it.
-        (_, AppChange::Retire(_) | AppChange::Import(_)) => false,
+        // These may be made more than once. Any other change has a nonce, or names the one before it.
+        (_, AppChange::Retire(_) | AppChange::Import(_)) if after.is_none() => false,
         (AppChange::Deploy(made), AppChange::Deploy(new)) => {
             let as_filled_in =
                 || Deploy { ends: made.ends.clone(), author: made.author.clone(), ..*new.clone() };
@@ -159,7 +169,7 @@ fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {
         }
         _ => made == change,
     };
-    config.changes_after(0).iter().any(
+    config.changes_after(after.unwrap_or(0)).iter().any(
         |it| matches!(it, ConfigChange::App { tenant: of, change } if of == tenant && is_same(change)),
     )
 }

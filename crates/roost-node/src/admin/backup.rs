@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cuts::Packed;
 use crate::control::catalog::{Name, inspect};
-use crate::control::{Control, own_request};
+use crate::control::{Control, Once, own_request};
 use crate::reply::{Problem, Response, json};
 
 const ADDED_ROWS_PER_PAGE: usize = 512;
@@ -243,14 +243,19 @@ pub enum PutBackOrder {
     Step(Packed<ReplacementStep>),
 }
 
-pub(super) async fn put_back(node: &Control, request: PutBackRequest) -> Result<Response, Problem> {
+pub(super) async fn put_back(
+    node: &Control,
+    request: PutBackRequest,
+    once: Result<Option<Once>, Problem>,
+) -> Result<Response, Problem> {
     let PutBackRequest { name, birth_site, order } = request;
     let object = tenants_object(&name)?;
     let request = match order {
         PutBackOrder::Inspect => return Ok(json(&inspect(node, object).await?)),
         // As `roost move` asks it. In Roost's own name it would place an import's claim.
         PutBackOrder::Place(placement) => {
-            Request::new(object, Operation::Place(placement), Caller::Server("import".into()))
+            let caller = Caller::Server("import".into());
+            Once::mark(once?, Request::new(object, Operation::Place(placement), caller))
         }
         PutBackOrder::Step(Packed(step)) => {
             Request { birth_site, ..own_request(object, Operation::Replace(step.into())) }

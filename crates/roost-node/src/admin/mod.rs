@@ -112,7 +112,7 @@ pub(crate) async fn serve(
             json(&catalog::summarize(node, parse(body)?).await?)
         }
         "/v1/admin/failed" if methods.take(Method::PUT) => {
-            json(&failed::pass_on(node, parse(body)?).await?)
+            json(&failed::pass_on(node, parse(body)?, once(&request)).await?)
         }
         "/v1/admin/backup/order" if methods.take(Method::POST) => {
             json(&cuts::order(node, parse(body)?).await?)
@@ -146,7 +146,7 @@ pub(crate) async fn serve(
             json(&backup::import(node, parse(body)?).await)
         }
         "/v1/admin/put-back" if methods.take(Method::PUT) => {
-            backup::put_back(node, parse(body)?).await?
+            backup::put_back(node, parse(body)?, once(&request)).await?
         }
         "/v1/admin/reconciling/plan" if methods.take(Method::PUT) => {
             // A node that has missed the app's deploy would find nothing to reconcile.

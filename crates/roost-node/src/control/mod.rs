@@ -129,6 +129,14 @@ pub(crate) struct Once {
     pub sent: SendTime,
 }
 
+impl Once {
+    /// Gives the request the key and the stamp, if there are any.
+    pub fn mark(once: Option<Self>, request: Request) -> Request {
+        let (key, sent) = once.map(|it| (it.key, it.sent)).unzip();
+        Request { key, sent, ..request }
+    }
+}
+
 /// Calls an object of Roost's own tenant.
 async fn call_own_object<R: serde::de::DeserializeOwned>(
     node: &Control,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_config::SYSTEM_TENANT;
 use roost_core::ids::ObjectKey;
-use roost_core::request::{Operation, Request};
+use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
 use roost_sdk::{Class, Key, Refusal, Secrets, State, Table, class};
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,7 @@ pub(crate) async fn set(
     let args = json!({"name": name, "value": value}).to_string().into();
     let write =
         super::own_request(key(tenant)?, Operation::Write(Call { method: "set".into(), args }));
-    let (key, sent) = once.map(|it| (it.key, it.sent)).unzip();
-    super::result_of(node, Request { key, sent, ..write }).await
+    super::result_of(node, Once::mark(once, write)).await
 }
 
 /// No call gives the values.

@@ -12,6 +12,7 @@ mod effects;
 mod exports;
 mod fetch_guard;
 mod imports;
+mod late_orders;
 mod long_migrations;
 mod loose_ends;
 mod old_sdks;
