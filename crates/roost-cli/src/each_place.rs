@@ -44,6 +44,11 @@ impl Place {
         Ok(Self { run: hex(&random_bytes::<16>()?), ..Self::default() })
     }
 
+    /// As an import leaves a run that it has taken back to its start.
+    pub fn is_unbegun(&self) -> bool {
+        self.after.is_none() && self.called == 0 && self.sent.is_empty() && self.owed.is_empty()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_listed && self.sent.is_empty() && self.owed.is_empty()
     }

@@ -3,6 +3,8 @@
 //! It goes through the ids in order, in batches. Each batch is noted in the cluster before it is sent, and
 //! each call has a key. So a run that is killed sends its last batch again, and no call applies twice.
 //! Once those keys may have lapsed, it goes on only if the doubt is accepted.
+//!
+//! An object that fails or is silent holds up no other. It is noted, and tried again by the next command.
 
 use std::cell::Cell;
 use std::num::NonZeroU32;
@@ -10,12 +12,14 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use futures_util::{StreamExt, stream};
-use roost_client::{Client, Error, ListOptions, Method, Target};
+use roost_client::{Client, Error, ListOptions, Method, Outcome, Target};
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::progress::Progress;
 use crate::doubts::{Doubt, Doubts};
@@ -29,8 +33,11 @@ const IDS_PER_PAGE: u32 = 10_000;
 /// A batch has this many seconds' calls, up to what a bookmark can hold of the longest ids.
 const BATCH_SECONDS: usize = 2;
 const MAX_BATCH: usize = 1000;
-/// So a method that always fails is not tried on a million objects.
+/// It stops once so many objects have newly failed, and they are most of those that it has tried. So
+/// a method that always fails is not tried on a million objects.
 const MAX_FAILURES: usize = 100;
+/// Of the objects that have failed. With a batch on top, a place must fit in one request.
+const MAX_PLACE_BYTES: usize = 512 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,8 +51,11 @@ pub struct Args {
     /// The most calls to begin each second
     #[arg(long, value_name = "N", default_value = "1000")]
     rate: NonZeroU32,
-    /// If the same command has finished before, call every object once more
-    #[arg(long)]
+    /// Names the run, such as 2027-week-2. The same name resumes it, and a new one calls every object
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    run: Option<String>,
+    /// If the same command has finished before, call every object once more. A job should use --run
+    #[arg(long, conflicts_with = "run")]
     again: bool,
     /// The objects' tenant [default: the token's, or `default`]
     #[arg(long)]
@@ -72,15 +82,32 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         method: method.clone(),
         args: args.args.get().to_owned().into(),
     };
-    let name = format!("{class}.{:016x}", roost_sdk::fingerprint::fingerprint(&call));
-    let (keeper, place) = Keeper::open(&client, name).await?;
+    let run = args.run.as_ref().map_or(0, |it| xxh3_64(it.as_bytes()));
+    let name = format!("{class}.{:016x}", roost_sdk::fingerprint::fingerprint(&call) ^ run);
+    let (mut keeper, place) = Keeper::open(&client, name).await?;
     let place = match place {
-        Some(place) if !place.is_finished() => place,
-        Some(Place { called, .. }) if !args.again => {
-            eprintln!("This has been done, on {called} objects. To do it once more, add --again.");
+        Some(place) if place.is_finished() && !args.again => {
+            let called = place.called;
+            eprintln!(
+                "This has been done, on {called} objects. To do it once more, name a new --run."
+            );
             return Ok(());
         }
-        _ => Place::first()?,
+        Some(place) if !place.is_finished() => {
+            // Nobody can tell whether that run is meant, or the next.
+            ensure!(
+                !args.again || place.is_unbegun(),
+                "the last run has not finished, and nothing was called. To finish it, leave out \
+                 --again. To call every object once more, name a new --run in place of --again"
+            );
+            place
+        }
+        _ => {
+            // Before anything can fail, and tell the operator to go on without `--again`.
+            let first = Place::first()?;
+            keeper.save(&first).await?;
+            first
+        }
     };
     let are_keys_good =
         place.sent_by == keeper.last.caller && keeper.last.now < place.sent_at + KEYS_SURELY_LAST;
@@ -99,17 +126,23 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         eprintln!("Resuming after {} objects.", place.called);
     }
     let (progress, signals) = (Progress::new("Called", Some(left)), StopSignals::listen()?);
-    let mut run =
-        Run { args: &args, client: &client, keeper, place, progress, signals, failures: 0 };
-    run.go_on(are_keys_good).await?;
-    let Place { called, refused, owed, .. } = &run.place;
+    let tally = Tally::default();
+    let mut run = Run { args: &args, client: &client, keeper, place, progress, signals, tally };
+    let go_on = match args.again {
+        true => "run this without --again",
+        false => "run this again",
+    };
+    run.go_on(are_keys_good).await.map_err(|why| anyhow!("{why:#}. To go on, {go_on}"))?;
+    let Place { called, refused, owed, sent, .. } = &run.place;
     run.progress.finish(&format!(
         "Called {called} objects in all, of which {refused} refused. This run ended"
     ));
+    let (failed, dropped) = (owed.len() + sent.len(), run.tally.dropped);
+    ensure!(failed == 0, "it failed on {failed} objects. Mend that, and {go_on} to try those");
     ensure!(
-        owed.is_empty(),
-        "it failed on {} objects. Mend that, and run this again to try those",
-        owed.len()
+        dropped == 0,
+        "{dropped} objects had their calls, but not their callbacks. Check those: the run is \
+         finished, and calls them no more"
     );
     Ok(())
 }
@@ -136,11 +169,54 @@ struct Run<'a> {
     place: Place,
     progress: Progress,
     signals: StopSignals,
-    failures: usize,
+    tally: Tally,
+}
+
+/// Of this command's calls.
+#[derive(Default)]
+struct Tally {
+    answered: usize,
+    /// Not those that had failed before, which could otherwise stop every later command.
+    newly_failed: usize,
+    dropped: usize,
+}
+
+impl Tally {
+    /// Notes in the place too what has become of the call.
+    fn note(&mut self, place: &mut Place, due: Due, error: Option<Error>, was_sent_before: bool) {
+        let is_new = usize::from(due.failures == 0 && !was_sent_before);
+        let has_surely_failed = |error: &Error| {
+            error.problem().is_some_and(|it| it.version.is_some())
+                || error.outcome() == Outcome::NotApplied && !was_sent_before
+        };
+        match error {
+            None => {}
+            // Its first turn stands, so a new key would apply that twice.
+            Some(Error::Problem(it)) if it.code == "callback_dropped" => self.dropped += 1,
+            Some(Error::Problem(it)) if it.version.is_some() && it.status == 409 => {
+                place.refused += 1;
+            }
+            Some(error) if has_surely_failed(&error) => {
+                self.newly_failed += is_new;
+                return place.owed.push(Due { failures: due.failures + 1, ..due });
+            }
+            // Only its key can tell whether it has had the call.
+            Some(_) => {
+                self.newly_failed += is_new;
+                return place.sent.push(due);
+            }
+        }
+        place.called += 1;
+        self.answered += 1;
+    }
+
+    fn is_hopeless(&self) -> bool {
+        self.newly_failed >= MAX_FAILURES && self.newly_failed > self.answered
+    }
 }
 
 impl Run<'_> {
-    /// First the batch that was under way, then what earlier runs owe, and then the rest of the ids.
+    /// First the calls that were under way, then what earlier runs owe, and then the rest of the ids.
     async fn go_on(&mut self, are_keys_good: bool) -> Result<()> {
         let size = (BATCH_SECONDS * self.args.rate.get() as usize).min(MAX_BATCH);
         let mut earlier_owed = self.place.owed.len();
@@ -148,22 +224,24 @@ impl Run<'_> {
             self.note_sending();
         }
         if !self.place.sent.is_empty() {
-            self.send(true).await?;
+            let batch = std::mem::take(&mut self.place.sent);
+            self.send(batch, true).await?;
         }
         while earlier_owed > 0 {
-            self.place.sent = self.place.owed.drain(..size.min(earlier_owed)).collect();
-            earlier_owed -= self.place.sent.len();
-            self.note_sending();
-            self.send(false).await?;
+            let batch = Vec::from_iter(self.place.owed.drain(..size.min(earlier_owed)));
+            earlier_owed -= batch.len();
+            self.send(batch, false).await?;
         }
         while !self.place.is_listed {
             let page = page(self.client, &self.args.class, self.place.after.as_deref()).await?;
             for ids in page.ids.chunks(size) {
-                self.place.sent =
-                    ids.iter().map(|id| Due { id: id.clone(), failures: 0 }).collect();
+                if serde_json::to_string(&self.place)?.len() > MAX_PLACE_BYTES {
+                    self.keeper.save(&self.place).await?;
+                    bail!("more objects have failed than it can note, so mend them");
+                }
                 self.place.after = ids.last().cloned();
-                self.note_sending();
-                self.send(false).await?;
+                let batch = ids.iter().map(|id| Due { id: id.clone(), failures: 0 });
+                self.send(batch.collect(), false).await?;
             }
             self.place.is_listed = page.next.is_none();
             self.place.after = page.next.or(self.place.after.take());
@@ -177,13 +255,19 @@ impl Run<'_> {
     }
 
     /// Notes the batch, and sends it. If it must stop, it first notes what has become of each call.
-    async fn send(&mut self, was_sent_before: bool) -> Result<()> {
+    async fn send(&mut self, batch: Vec<Due>, was_sent_before: bool) -> Result<()> {
+        let silent = self.place.sent.len();
+        if silent == 0 && !was_sent_before {
+            self.note_sending();
+        }
+        let sent_at = if was_sent_before { self.place.sent_at } else { self.keeper.last.now };
+        self.place.sent.extend(batch);
         self.keeper.save(&self.place).await?;
-        let Self { args, client, place, progress, signals, failures, .. } = self;
-        let (batch, run) = (std::mem::take(&mut place.sent), place.run.clone());
+        let Self { args, client, place, progress, signals, tally, .. } = self;
+        let (batch, run) = (place.sent.split_off(silent), place.run.clone());
         let (began, must_stop) = (Instant::now(), &Cell::new(false));
         // By the wall clock, which runs on while this machine sleeps.
-        let age = Duration::from_millis(self.keeper.last.now.0.saturating_sub(place.sent_at.0));
+        let age = self.keeper.last.now.since(sent_at);
         let keys_last_until = SystemTime::now() + KEYS_SURELY_LAST.saturating_sub(age);
         let call = async |(nth, due): (usize, Due)| {
             sleep_until(began + Duration::from_secs(nth as u64) / args.rate.get()).await;
@@ -209,40 +293,19 @@ impl Run<'_> {
                     continue;
                 }
             };
-            match answer {
-                Some(Ok(_)) => place.called += 1,
-                Some(Err(Error::Problem(problem))) if problem.version.is_some() => {
-                    output::print(&format_args!(
-                        "{}: {}\n",
-                        printable(&due.id),
-                        printable(&problem.to_string())
-                    ))?;
-                    if problem.status == 409 {
-                        (place.called, place.refused) = (place.called + 1, place.refused + 1);
-                    } else {
-                        *failures += 1;
-                        place.owed.push(Due { failures: due.failures + 1, ..due });
-                    }
-                }
-                Some(Err(error)) => {
-                    trouble.get_or_insert(
-                        anyhow!(error).context(format!("{} gave no answer", printable(&due.id))),
-                    );
-                    place.sent.push(due);
-                }
-                None => {
-                    trouble.get_or_insert(anyhow!("it was held up for too long"));
-                    if was_sent_before {
-                        place.sent.push(due)
-                    } else {
-                        place.owed.push(due)
-                    }
-                    continue;
-                }
+            let Some(answer) = answer else {
+                trouble.get_or_insert(anyhow!("it was held up for too long"));
+                if was_sent_before { &mut place.sent } else { &mut place.owed }.push(due);
+                continue;
+            };
+            if let Err(error) = &answer {
+                let (id, error) = (printable(&due.id), printable(&error.to_string()));
+                output::print(&format_args!("{id}: {error}\n"))?;
             }
+            tally.note(place, due, answer.err(), was_sent_before);
             progress.count_one();
-            if *failures >= MAX_FAILURES {
-                trouble.get_or_insert(anyhow!("the method has failed {MAX_FAILURES} times"));
+            if tally.is_hopeless() {
+                trouble.get_or_insert(anyhow!("most calls have failed"));
             }
             must_stop.set(trouble.is_some());
         }
@@ -252,6 +315,32 @@ impl Run<'_> {
         };
         // Without this, the whole batch still counts as under way.
         let _ = self.keeper.save(&self.place).await;
-        bail!("{trouble:#}. Run this again to go on")
+        Err(trouble)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_call_that_surely_failed_gets_a_new_key() {
+        let (mut tally, mut place) = (Tally::default(), Place::default());
+        for (code, version) in
+            [("callback_dropped", None), ("unavailable", None), ("panicked", Some(1))]
+        {
+            let problem = json!({
+                "status": 500, "code": code, "detail": "", "retryable": false, "outcome": "unknown",
+                "version": version,
+            });
+            let error = Error::Problem(serde_json::from_value(problem).unwrap());
+            tally.note(&mut place, Due { id: code.into(), failures: 0 }, Some(error), false);
+        }
+        let list = |it: &[Due]| Vec::from_iter(it.iter().map(|it| (it.id.clone(), it.failures)));
+        assert_eq!((place.called, tally.dropped), (1, 1));
+        assert_eq!(list(&place.sent), [("unavailable".into(), 0)]);
+        assert_eq!(list(&place.owed), [("panicked".into(), 1)]);
     }
 }

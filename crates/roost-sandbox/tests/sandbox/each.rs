@@ -91,6 +91,36 @@ async fn a_failure_is_tried_again_by_the_next_run_and_nothing_else_is() {
 }
 
 #[tokio::test]
+async fn a_named_run_is_neither_repeated_nor_taken_for_another() {
+    let cluster = with_fans(&APP.replace("BROKEN", "fan 3")).await;
+    let run = async |options: &[&str]| cluster.run(&[&AWARD[..], options].concat()).await;
+    run(&["--again"]).await.unwrap_err();
+    cluster.deploy(APP, &[]).await.unwrap();
+    assert!(run(&["--again"]).await.unwrap_err().contains("has not finished"));
+    assert_eq!(points(&cluster).await, all_but(1, &[3, 7]));
+    run(&[]).await.unwrap();
+    for week in ["2", "2", "3", "2"] {
+        run(&["--run", week]).await.unwrap();
+    }
+    assert_eq!(points(&cluster).await, all_but(3, &[7]));
+}
+
+#[tokio::test]
+async fn objects_that_always_fail_hold_up_no_others() {
+    // These are the first hundred ids.
+    let mut ids = Vec::from_iter(0..FANS);
+    ids.sort_by_key(usize::to_string);
+    let (broken, last) = (&ids[..100], ids[99]);
+    let is_broken = format!(r#"turn.id <= "fan {last}""#);
+    let app = APP.replace(r#"turn.id === "BROKEN""#, &is_broken).replace("fan 7", "nobody");
+    let cluster = with_fans(&app).await;
+    let in_batches = [&AWARD[..], &["--rate", "50"]].concat();
+    assert!(cluster.run(&in_batches).await.unwrap_err().contains("most calls have failed"));
+    assert!(cluster.run(&AWARD).await.unwrap_err().contains("failed on 100 objects"));
+    assert_eq!(points(&cluster).await, all_but(1, broken));
+}
+
+#[tokio::test]
 async fn a_run_that_was_killed_is_in_doubt_once_its_keys_are_of_no_use() {
     let cluster = with_fans(APP).await;
     stop_midway(&cluster, Signal::KILL).await;
