@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_backup::Address;
 use roost_client::Target;
 use roost_config::Bundle;
-use roost_core::ids::ShardId;
+use roost_core::ids::{ObjectKey, ShardId};
 use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
 
@@ -20,7 +20,7 @@ use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use super::surroundings::{self, Surroundings};
-use super::{export_past, export_set_aside, since};
+use super::{erased_names, export_past, export_set_aside, since};
 use crate::doubts::Doubts;
 use crate::objects::check_filter;
 use crate::output::printable;
@@ -172,6 +172,14 @@ async fn write(
     let mut surroundings =
         Surroundings::of_cut(&remote.config, &filter, (own, &missing.shards), folders);
     surroundings.doubt_imports(&remote.config, cut.changes_before, doubts);
+    if missing.is_empty() {
+        let is_erased = |object: &ObjectKey| erased.erased_through(object).is_some();
+        let read = async |class| {
+            let reading = Reading::begin(cut, erased, class).await?;
+            Ok(reading.gather(|it| erased_names::id_of(&it)).await?.into_iter().collect())
+        };
+        surroundings.hide_erased(&remote.config, is_erased, read).await?;
+    }
     let reading = Reading::begin(cut, erased, filter.clone()).await?;
     let moved_there = reading.export.borrow().copied_to_missing().map(Into::into).collect();
     let partial = Partial { missing: missing.clone(), only_tenant, moved_there };
@@ -239,11 +247,15 @@ impl<'a> Reading<'a> {
     }
 
     async fn all_in_memory(self) -> Result<Vec<Exported>> {
+        self.gather(Some).await
+    }
+
+    async fn gather<T>(self, keep: fn(Exported) -> Option<T>) -> Result<Vec<T>> {
         self.export.borrow_mut().next_round();
         let read = async |&shard: &ShardId| {
             let mut all = Vec::new();
             while let Some(pages) = self.next_pages(shard).await? {
-                all.extend(pages);
+                all.extend(pages.into_iter().filter_map(keep));
             }
             anyhow::Ok(all)
         };

@@ -15,6 +15,7 @@ use super::continuous::get::data_in;
 use super::continuous::{
     USUAL_SPREAD, check_class_names, config_of, doubt_torn_cut, print_remarks,
 };
+use super::erased_names::{self, Ids};
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
@@ -106,6 +107,18 @@ pub async fn write(
     }
     let own = (std::mem::take(&mut cut.ahead), &missing.shards);
     header.surroundings = Surroundings::of_cut(&config, &filter, own, None);
+    if missing.is_empty() {
+        let read = async |class| {
+            let mut ids = Ids::new();
+            let note = async |page| {
+                ids.extend(erased_names::id_of(&page));
+                Ok(())
+            };
+            Cut::without(reader, extent.missing.clone(), at, class, &[]).await?.read(note).await?;
+            Ok(ids)
+        };
+        header.surroundings.hide_erased(&config, |it| reader.erasure(it).is_some(), read).await?;
+    }
     if config.has_had_restore() {
         let changes = config_of(&reader.charter_before(at).await?)?.change_count();
         header.surroundings.doubt_imports(&config, changes, doubts);

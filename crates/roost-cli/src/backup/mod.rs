@@ -6,6 +6,7 @@ mod contents;
 pub mod continuous;
 mod cut;
 mod draft;
+mod erased_names;
 pub mod export;
 mod export_past;
 mod export_set_aside;

@@ -14,6 +14,7 @@ use roost_node::exec::blocks::BlockList;
 use serde::{Deserialize, Serialize};
 
 use super::continuous::get::data_in;
+use super::erased_names::{ErasedNames, Ids};
 use super::own_state::{Needs, OwnState};
 use super::places::for_export;
 use crate::doubts::{Doubt, Doubts};
@@ -89,6 +90,23 @@ impl Surroundings {
             this.places.extend((!places.is_empty()).then_some((tenant, places)));
         }
         this
+    }
+
+    /// Only for a whole cut, since a missing shard may have any id.
+    pub async fn hide_erased(
+        &mut self,
+        config: &ClusterConfig,
+        is_erased: impl Fn(&ObjectKey) -> bool,
+        read: impl AsyncFn(Filter) -> Result<Ids>,
+    ) -> Result<()> {
+        let mut names = ErasedNames::new(is_erased, read);
+        for (tenant, places) in &mut self.places {
+            for (name, text) in places {
+                let class = name.rsplit_once('.').unwrap_or_default().0;
+                names.hide_in_place(tenant, class, text).await?;
+            }
+        }
+        names.hide_in_blocks(config, &mut self.blocks).await
     }
 
     /// For a cut that was made after that many changes of `config`. It may have only some of an import.

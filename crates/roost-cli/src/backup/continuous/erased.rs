@@ -97,7 +97,7 @@ impl ErasedIds {
         Some(Exported { page: erasure.clean(exported.page, has_begun)?, ..exported })
     }
 
-    fn erased_through(&self, object: &ObjectKey) -> Option<Version> {
+    pub fn erased_through(&self, object: &ObjectKey) -> Option<Version> {
         let stored = self.last_store.as_ref().and_then(|it| it.erasure(object));
         let digest = (!self.noted.is_empty()).then(|| digest(&self.cluster, object));
         digest.and_then(|it| self.noted.get(&it).copied()).max(stored.map(|it| it.version))

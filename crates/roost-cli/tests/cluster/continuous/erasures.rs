@@ -36,6 +36,32 @@ async fn while_most_clocks_are_ahead_an_erasure_hides_no_later_write() {
 }
 
 #[tokio::test]
+async fn an_exports_header_names_an_erased_id_only_if_that_is_in_use_again() {
+    let cluster = Cluster::dev().await;
+    let (store, client) = (backed_up(&cluster).await, cluster.client("nyc1-0"));
+    for id in ["reused-id", "stranger", "the-erased-id"] {
+        put(&client, id, 1).await;
+        cluster.roost(&["block", "register.put", "--id", id]).await.ok();
+    }
+    let each = ["each", "register", "put", "--args", r#"{"value": 2}"#];
+    assert!(cluster.roost(&each).await.error().contains("failed on 3 objects"));
+    for id in ["reused-id", "the-erased-id"] {
+        client.object("register", id).delete().await.unwrap();
+        cluster.roost(&["backup", "erase", "register", id]).await.ok();
+    }
+    cluster.roost(&["unblock", "register.put", "--id", "reused-id"]).await.ok();
+    put(&client, "reused-id", 3).await;
+    let (store, then) = (store.path().to_str().unwrap(), moment().await);
+    until_backed_up(&cluster, &then).await;
+    for source in [&[][..], &["--from", store, "--at", &then]] {
+        let text = cluster.roost(&[&["export", "-"], source].concat()).await.ok();
+        let header = text.lines().next().unwrap();
+        assert!(header.contains("reused-id") && header.contains("stranger"));
+        assert!(!text.contains("the-erased-id"));
+    }
+}
+
+#[tokio::test]
 async fn while_most_clocks_are_ahead_the_feed_ends_and_the_backup_is_not_behind() {
     let cluster = Cluster::test_bed().await;
     let _store = backed_up(&cluster).await;

@@ -118,6 +118,18 @@ impl BlockList {
         list
     }
 
+    /// Of the orders and the crashes.
+    pub fn scopes(&self) -> impl Iterator<Item = &Scope> {
+        self.orders.values().chain(self.crashes().map(|crash| &crash.culprit))
+    }
+
+    /// Unlike [`Self::lift`], this ends nothing in a list that this one is merged with.
+    pub fn leave_out(&mut self, is_chosen: impl Fn(&Scope) -> bool) {
+        self.orders.retain(|_, scope| !is_chosen(scope));
+        self.crashes.retain(|_, crash| !is_chosen(&crash.culprit));
+        self.prune();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.orders.is_empty() && self.crashes.is_empty()
     }
