@@ -41,7 +41,7 @@ The handler writes a call's arguments and chooses its rights, so both can change
 | Compare the client's request in place of the call | A handler that picks the first free seat would get the answer for seat 7, and tell its buyer seat 9. Rolling deploys are when repeats happen |
 | **Look under both names. Take a call for a repeat if the request is the same, the code is other, and one call's values are all among the other's** | Built |
 
-We first counted a null as a value. But a handler's call names every argument, so a deploy that began to pass an old optional one was refused. A handler that passes a value or none, as the state decides, can now get the other's answer across a deploy.
+A null counts as a value. For a while it did not, so that a deploy could begin to pass an old optional argument. But [no owner can tell that](bugs/optional-argument-gets-other-answer.md) from a handler that passes a value or none as the state decides.
 
 A deploy that changes a value, or renames an argument or the method, still gives `key_reused` with the outcome `unknown`. No owner can tell that from the handler that picks a seat.
 

@@ -8,4 +8,4 @@ A model tester found it, on real processes of a build of 0.6.0. 0.5.0 answers `k
 
 **Fix.** Only whole arguments may come and go. A property that a deploy adds inside a value now gets `key_reused`, with the outcome `unknown`. See [the options](route-repeat-after-deploy-is-refused.md).
 
-**Test.** `other_code_repeats_a_call_if_it_only_adds_arguments_or_only_leaves_them_out`.
+**Test.** `other_code_repeats_a_call_if_its_method_only_gains_arguments_or_only_loses_them`.

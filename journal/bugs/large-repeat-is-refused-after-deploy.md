@@ -8,4 +8,4 @@ A model tester found it, on real processes of a build of 0.6.0. 0.5.0 has it too
 
 **Fix.** Each argument has one digest, however large, so the limit is gone.
 
-**Test.** `other_code_repeats_a_call_if_it_only_adds_arguments_or_only_leaves_them_out`.
+**Test.** `other_code_repeats_a_call_if_its_method_only_gains_arguments_or_only_loses_them`.

@@ -34,7 +34,9 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
     }
     const http = new Http(optional("fetch", "function", fetch));
     const gateways = new Gateways(urls, token, timeoutMs, http);
-    this.#connection = { gateways, session: new Session(), sockets: new WatchSockets(gateways) };
+    const session = new Session();
+    gateways.onNewToken = () => session.onNewToken();
+    this.#connection = { gateways, session, sockets: new WatchSockets(gateways) };
   }
 
   /** The gateway in use. */

@@ -66,6 +66,8 @@ export class Gateways {
   readonly #time = new ClusterTime();
   readonly #failback = new Failback();
   #index = 0;
+  #last: { token: string | undefined } | undefined;
+  onNewToken: (() => void) | undefined;
   /** Told of a gateway that the calls have left, and that has stayed silent since. */
   onGone: ((url: string) => void) | undefined;
 
@@ -96,9 +98,15 @@ export class Gateways {
     const given = typeof this.#token === "function" ? signIn(this.#token) : this.#token;
     const isReady = typeof given === "string" || given === undefined;
     const late = () => unsent("the token did not come in time");
-    return isReady
+    const token = isReady
       ? given
       : optional("token", "string", await within(given, limitMs, late, signal));
+    this.#last ??= { token };
+    if (token !== this.#last.token) {
+      this.#last = { token };
+      this.onNewToken?.();
+    }
+    return token;
   }
 
   async send<Body>(request: Request, signal?: AbortSignal): Promise<Success<Body>> {

@@ -251,15 +251,17 @@ export class ObjectHandle<Class extends Methods<Class>> {
     signal: AbortSignal | undefined,
     trace?: string,
   ): Promise<Answer> {
-    const floor = snapshot ? this.#connection.session.floor(this.#target.path) : undefined;
-    const isBehind = ({ version }: Answer | RoostError) => (version ?? Infinity) < (floor ?? 0);
+    const { session } = this.#connection;
+    const [floor, era] = [snapshot ? session.floor(this.#target.path) : undefined, session.era];
+    const isBehind = ({ version }: Answer | RoostError) =>
+      floor !== undefined && ((version ?? Infinity) < floor || session.hasRevealedSince(era));
     try {
       const answer = await this.#send(traced(call.read(floor), trace), signal);
       if (!isBehind(answer)) return answer;
     } catch (error) {
       if (!(error instanceof RoostError && error.refused && isBehind(error))) throw error;
     }
-    // A proxy has dropped the header that names the least version.
+    // The token is new, or a proxy has dropped the header that names the least version.
     return this.#send(traced(call.read(undefined), trace), signal);
   }
 

@@ -64,7 +64,7 @@ export async function fetchRoute(
   });
   /** Gives nothing if a copy has answered from behind the session. */
   const send = async (takesCopies: boolean): Promise<Response | undefined> => {
-    const { era } = session;
+    const { era, tokens } = session;
     let seen = "";
     const route = {
       onSeen(versions: string) {
@@ -92,7 +92,7 @@ export async function fetchRoute(
       // Another request under the caller's own key may have applied.
       throw mayWrite && ownKey !== undefined ? afterDoubt(error) : error;
     } finally {
-      session.sawByRoute(seen, era, mayWrite);
+      session.sawByRoute(seen, { era, tokens }, mayWrite);
     }
   };
   // A write cannot be taken back if what it went by turns out to be behind.

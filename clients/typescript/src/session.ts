@@ -31,9 +31,13 @@ export class Session {
   #era = 0;
   #eraOfLastWrite = 0;
   #hiddenUntil = 0;
+  /** What routes have kept from the present token, which the next may be able to read. */
+  #hidden: { mayWrite: boolean } | undefined;
+  #tokens = 0;
+  #eraOfLastReveal = 0;
   readonly #idleKeys: Key[] = [];
 
-  /** It rises whenever a route has seen more versions than it could name. */
+  /** It rises whenever a route has seen more versions than it could name, or than it named to another token. */
   get era(): number {
     return this.#era;
   }
@@ -75,15 +79,47 @@ export class Session {
     return this.#eraOfLastWrite > era;
   }
 
-  /** `seen` has `DIGEST.HIGHEST` for each object, and `.LOWEST` if that differs, with `_` between. */
-  sawByRoute(seen: string, era: number, mayWrite: boolean): void {
+  /** How often the token has changed. */
+  get tokens(): number {
+    return this.#tokens;
+  }
+
+  onNewToken(): void {
+    this.#tokens++;
+    this.#reveal();
+  }
+
+  /** Whether a copy that was asked in that era may lack what a new token has brought within reach. */
+  hasRevealedSince(era: number): boolean {
+    return this.#eraOfLastReveal > era;
+  }
+
+  #reveal(): void {
+    if (this.#hidden !== undefined && !this.mayAskRouteForCopies) {
+      this.#beginEra(this.#hidden.mayWrite);
+      this.#eraOfLastReveal = this.#era;
+    }
+    this.#hidden = undefined;
+  }
+
+  #beginEra(mayWrite: boolean): void {
+    this.#hasForgotten = true;
+    this.#era++;
+    if (mayWrite) this.#eraOfLastWrite = this.#era;
+  }
+
+  /**
+   * `seen` has `DIGEST.HIGHEST` for each object, and `.LOWEST` if that differs, with `_` between.
+   * `era` and `tokens` are those of the request.
+   */
+  sawByRoute(seen: string, { era, tokens }: Pick<Session, "era" | "tokens">, mayWrite: boolean): void {
     for (const [object = "", highest] of this.#entriesOf(seen)) {
       if (highest !== undefined) this.#raise(object, Number(highest), era);
       if (object === HIDDEN || object === MORE) this.#hiddenUntil = performance.now() + STALE_MS;
-      if (object === MORE) {
-        this.#hasForgotten = true;
-        this.#era++;
-        if (mayWrite) this.#eraOfLastWrite = this.#era;
+      if (object === MORE) this.#beginEra(mayWrite);
+      if (object === HIDDEN) {
+        this.#hidden = { mayWrite: mayWrite || this.#hidden?.mayWrite === true };
+        if (tokens !== this.#tokens) this.#reveal();
       }
     }
   }

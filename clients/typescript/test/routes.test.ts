@@ -11,6 +11,7 @@ import {
   problem,
   problemOf,
   type Step,
+  snapshotsApart,
   unechoed,
 } from "./fake-gateway.js";
 import { test } from "./steady-test.js";
@@ -146,6 +147,28 @@ test("what a route could not name is read from its owner", async (t) => {
     );
   }
 });
+
+for (const when of ["before", "after"]) {
+  test(`a user who signs in ${when} a route's answer reads its hidden objects from owners`, async (t) => {
+    let token = "visitor.default";
+    const purchase: Step = async (response) => {
+      if (when === "before") {
+        token = "ann";
+        await roost.object("log", "b").read("length");
+      }
+      seeing("hidden")(response);
+    };
+    const [copy, owner] = [answer("copy", 1), answer("owner", 2)];
+    const gateway = await gatewayDeafToProbes(t, purchase, snapshotsApart(copy, owner));
+    const roost = new Roost({ gateways: [gateway.url], token: () => token, fetch });
+    await roost.fetch("/log", { json: {} });
+    token = "ann";
+    const read = () => roost.object("log", "a").read("length", {}, { snapshot: true });
+    assert.equal((await read()).result, "owner");
+    await read();
+    assert.equal(gateway.requests.at(-2)?.["roost-min-version"], "2");
+  });
+}
 
 test("a read that was under way does not stand for what a route could not name", async (t) => {
   let finishRead = () => {};

@@ -140,6 +140,9 @@ async fn a_node_that_may_have_missed_a_new_key_takes_no_jwt_for_a_visitors() {
     .await;
     assert_eq!(ann.read("c@a/total").await.refusal(), (503, "unknown_key"));
     assert_eq!(bearing(&client, "hook-secret").send("POST", "/hook", "").await.status, 200);
+    // A key may have been removed, and another added under its id.
+    let bob = bearing(&client, &Signer::new("ours").sign("user", "bob", "default", 600));
+    assert_eq!(bob.read("c@a/total").await.refusal(), (503, "unknown_key"));
 }
 
 #[tokio::test]

@@ -50,7 +50,7 @@ async fn a_repeat_gets_its_first_answer_though_a_deploy_has_changed_the_calls_ri
     assert_eq!(buy(&bob, "first", order()).await, Ok(2));
     assert_eq!(buy(&ann, "second", order()).await, Ok(3));
 
-    cluster.deploy(&shop(false, r#"note: "web""#), &[]).await.unwrap();
+    cluster.deploy(&shop(false, ""), &[]).await.unwrap();
     assert_eq!(buy(&ann, "second", order()).await, Ok(3));
     cluster.deploy(&shop(false, "...{ seat: 8 }"), &[]).await.unwrap();
     assert_eq!(buy(&ann, "second", order()).await, Err("key_reused".into()));
@@ -93,6 +93,24 @@ async fn a_repeat_gets_its_first_answer_though_a_deploy_has_added_or_removed_an_
     cluster.deploy(&without_notes, &[]).await.unwrap();
     assert_eq!(buy(&ann, "second", json!({"seat": 8})).await, Ok(3));
     assert_eq!(sold(&ann).await, 3);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_repeat_that_passes_an_optional_argument_by_the_state_is_another_call_after_a_deploy() {
+    let cluster = Cluster::start_production("").await;
+    let ann = cluster.client_of(&["user", "ann"], Protocol::Auto).await;
+    let odd_sales_get_a_gift =
+        r#"...(await edge.object(Hall, "main").count() % 2 ? { note: "gift" } : {})"#;
+    cluster.deploy(&shop(false, odd_sales_get_a_gift), &[]).await.unwrap();
+    assert_eq!(buy(&ann, "plain", json!({"seat": 7})).await, Ok(1));
+    assert_eq!(buy(&ann, "gift", json!({"seat": 8})).await, Ok(2));
+
+    cluster.deploy(&shop(true, odd_sales_get_a_gift), &[]).await.unwrap();
+    assert_eq!(buy(&ann, "plain", json!({"seat": 7})).await, Ok(1));
+    assert_eq!(buy(&ann, "gift", json!({"seat": 8})).await, Err("key_reused".into()));
+    assert_eq!(buy(&ann, "third", json!({"seat": 9})).await, Ok(3));
+    assert_eq!(buy(&ann, "plain", json!({"seat": 7})).await, Err("key_reused".into()));
     cluster.stop().await;
 }
 

@@ -84,17 +84,18 @@ pub fn may_lack_key(request: &Head, refusal: &Problem) -> bool {
         && token_in(request).and_then(Label::of).is_some()
 }
 
-/// Waits for that news: of the configuration, if that has no place for the token, and of its key sets.
+/// Waits for that news: of the configuration, and of its key sets. A key may have come under an id that
+/// this node knows, or once knew, so no id spares it the wait.
 pub async fn look_for_key(node: &Front, request: &Head, refusal: &Problem) -> Result<(), Problem> {
     let Some(label) = token_in(request).and_then(Label::of) else { return Ok(()) };
-    let has_place = label.is_for(&node.folder().glance());
-    if !has_place && !catch_up(&node.control).await {
-        let detail =
-            "this node knows no key for the token, and cannot tell whether one has been added";
+    let changes = node.folder().glance().change_count();
+    let is_for_a_set = refusal.code == UNKNOWN_KEY;
+    if !is_for_a_set && !catch_up(&node.control).await {
+        let detail = "no key that this node knows admits the token, and it cannot tell whether one has been added";
         return Err(Problem::new(503, UNKNOWN_KEY, detail));
     }
-    if !has_place || refusal.code == UNKNOWN_KEY {
-        let config = node.folder().config();
+    let config = node.folder().config();
+    if is_for_a_set || config.change_count() != changes {
         let sets = label.signers(&config).unwrap_or_default().sets;
         join_all(sets.into_iter().map(|set| node.control.key_sets.look_again(set))).await;
     }

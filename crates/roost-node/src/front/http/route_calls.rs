@@ -41,11 +41,10 @@ impl RouteCalls {
     }
 }
 
-/// Only whole arguments may come and go, since a method declares those. The members of a value may be
-/// data, as the seats of a basket are. A null stands for an argument that a handler has left out.
+/// Only what a deploy declares may come and go, since a handler may choose all else by the state. A call
+/// names every argument of its method, with a null for one that is left out. So a null counts as a value.
 fn parts_of(Call { method, args }: &Call) -> Option<Vec<u32>> {
-    let mut args = serde_json::from_slice::<BTreeMap<String, &RawValue>>(args).ok()?;
-    args.retain(|_, value| value.get() != "null");
+    let args = serde_json::from_slice::<BTreeMap<String, &RawValue>>(args).ok()?;
     let method = xxh3_64(method.as_bytes());
     let place_of = |name: &str| xxh3_64_with_seed(name.as_bytes(), method);
     let values =
@@ -66,7 +65,7 @@ mod tests {
     }
 
     #[test]
-    fn other_code_repeats_a_call_if_it_only_adds_arguments_or_only_leaves_them_out() {
+    fn other_code_repeats_a_call_if_its_method_only_gains_arguments_or_only_loses_them() {
         let first = mark("old", "{}", "buy", r#"{"seats":[{"row":7}],"note":"gift"}"#);
         for (args, is_repeat) in [
             (r#"{"seats":[{"row":7}],"note":"gift","way":"web"}"#, true),
@@ -74,7 +73,7 @@ mod tests {
             (r#"{"seats":[{"row":7}]}"#, true),
             (r#"{"seats":[{"row":8}],"note":"gift"}"#, false),
             (r#"{"seats":[{"row":7},{"row":8}],"note":"gift"}"#, false),
-            (r#"{"seats":[{"row":7}],"note":null}"#, true),
+            (r#"{"seats":[{"row":7}],"note":null}"#, false),
             (r#"{"seats":[{"row":7}],"note":"late"}"#, false),
             (r#"{"seats":[{"row":7}],"way":"web"}"#, false),
         ] {
