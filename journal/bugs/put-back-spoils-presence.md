@@ -12,4 +12,4 @@ A crowd's visitors may be more than one turn can read, so a timer looks through 
 
 **What it costs.** After a restore, one turn for each 64 visitors.
 
-**Tests.** In the simulator's `presence.rs`: `a_lease_that_is_overdue_in_the_backup_lasts_until_its_gateway_can_enter_again`, `those_who_had_only_a_timer_left_leave_after_a_put_back_that_brings_no_timers` and `a_gateways_late_calls_bring_back_no_deleted_object_that_was_once_restored`.
+**Tests.** In the simulator's `presence/mod.rs`: `a_lease_that_is_overdue_in_the_backup_lasts_until_its_gateway_can_enter_again`, `those_who_had_only_a_timer_left_leave_after_a_put_back_that_brings_no_timers` and `a_gateways_late_calls_bring_back_no_deleted_object_that_was_once_restored`.

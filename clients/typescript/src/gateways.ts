@@ -86,6 +86,11 @@ export class Gateways {
     return this.#inUse.url;
   }
 
+  /** The gateway so many places after the one in use. */
+  after(places: number): string {
+    return (this.#all[(this.#index + places) % this.#all.length] as LivenessProbe).url;
+  }
+
   /** Moves on from `url`, unless another request that it failed has done so already. */
   abandon(url: string): void {
     this.#failback.postpone();

@@ -112,7 +112,11 @@ export class Session {
    * `seen` has `DIGEST.HIGHEST` for each object, and `.LOWEST` if that differs, with `_` between.
    * `era` and `tokens` are those of the request.
    */
-  sawByRoute(seen: string, { era, tokens }: Pick<Session, "era" | "tokens">, mayWrite: boolean): void {
+  sawByRoute(
+    seen: string,
+    { era, tokens }: Pick<Session, "era" | "tokens">,
+    mayWrite: boolean,
+  ): void {
     for (const [object = "", highest] of this.#entriesOf(seen)) {
       if (highest !== undefined) this.#raise(object, Number(highest), era);
       if (object === HIDDEN || object === MORE) this.#hiddenUntil = performance.now() + STALE_MS;

@@ -102,6 +102,12 @@ export class Socket {
     return this.#hasOpened;
   }
 
+  /** Fails every watch, as a break would. The socket stays open until each has been ended. */
+  dismiss(): void {
+    const error = unanswered(`${this.gateway} has fallen silent`);
+    for (const { listener } of [...this.#watches.values()]) listener.onError(error);
+  }
+
   break(isGatewayAtFault = true): void {
     if (this.#isClosed) return;
     this.#isClosed = true;

@@ -8,7 +8,7 @@ import { backoffMs, sleep } from "./backoff.js";
 import { Moment } from "./moment.js";
 import type { Contact } from "./socket.js";
 import { unorderedText } from "./unordered.js";
-import type { WatchSockets } from "./watch-sockets.js";
+import { Live, type WatchSockets } from "./watch-sockets.js";
 import { GRACE_MS, StatusReporter, type WatchStatus } from "./watch-status.js";
 
 /** A feed lags writes by less than this, so an answer that is behind is usually soon replaced. */
@@ -114,6 +114,7 @@ export class Watch {
   async #feed(isMoreWanted: Promise<void>): Promise<void> {
     const { signal } = this.#ended;
     const { needsSocket } = this.#subject;
+    const live = needsSocket ? new Live(signal) : undefined;
     this.#status.raiseSoon("unfed");
     for (let failures = 0; ; failures++) {
       if (failures > 0) await sleep(backoffMs(failures), signal);
@@ -145,7 +146,7 @@ export class Watch {
         // This version is asked for too, since a deploy may have changed its answer.
         // A pong waits only for the start of a watch that names a version, so 0 is named too.
         const frame = this.#subject.frame(needsSocket ? -1 : Math.max(this.#version - 1, 0));
-        await this.#sockets.follow(frame, { onAnswer, onContact }, signal);
+        await this.#sockets.follow(frame, { onAnswer, onContact }, signal, live);
       } catch (error) {
         if (!this.#isPassing(error)) throw error;
         if (hadContact) this.#status.raise("unfed");

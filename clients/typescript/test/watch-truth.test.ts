@@ -145,6 +145,38 @@ test("a visitor whose join is aborted is not told that they are present", LIMIT,
   await assert.rejects(joining, { name: "AbortError" });
 });
 
+const minted: Step = (response) => response.end(JSON.stringify({ id: `${"0".repeat(32)}@a` }));
+
+for (const trouble of ["stalls", "leaves a call unanswered"]) {
+  test(`a visit whose gateway ${trouble} lasts until the next has begun`, LIMIT, async (t) => {
+    const first = await watchedGateway(t, () => {});
+    const second = await watchedGateway(t, (response) =>
+      (response.req.url === "/v1/ids" ? minted : answer(null, 1))(response),
+    );
+    const room = logAt(first, second);
+    const joining = room.attend("join", {}, { signal: t.signal });
+    const old = await first.watch(0);
+    old.send({ version: 0 });
+    await joining;
+    if (trouble === "stalls") old.send({ error: STALLED });
+    else await room.read("length");
+    const next = await second.watch(0);
+    assert.equal(old.socket.readyState, old.socket.OPEN);
+    next.send({ version: 0 });
+    await once(old.socket, "close");
+  });
+}
+
+test("an attendee goes past a gateway with no sockets, and its calls stay", LIMIT, async (t) => {
+  const [plain, other] = [await watchedGateway(t, minted), await watchedGateway(t, minted)];
+  plain.sockets.close();
+  const roost = new Roost({ gateways: [plain.url, other.url] });
+  const joining = roost.object("log", "a").attend("join", {}, { signal: t.signal });
+  (await other.watch(0)).send({ version: 0 });
+  await joining;
+  assert.equal(roost.gateway, plain.url);
+});
+
 test("a watch takes a new order that its socket brings for the same version", LIMIT, async (t) => {
   const gateway = await watchedGateway(t, answer([1, 2], 5));
   const { versions } = follow(t, logAt(gateway));

@@ -37,6 +37,8 @@ pub(super) struct Follower {
     pub mailbox: Arc<Mailbox>,
     /// The session may have forgotten a version of the object that a stale feed lacks.
     pub lacks_floor: AtomicBool,
+    /// It is a visit or a topic, for which a gap between two feeds is a leave or lost events.
+    pub is_live: AtomicBool,
 }
 
 enum Feed {
@@ -101,28 +103,43 @@ impl Follower {
         }
     }
 
-    /// A visit's stream is given up only once the next is open, so the visitor never leaves.
+    /// A live feed that has not failed is given up only once the next is open, so the visitor never leaves.
+    /// A gateway that seems absent may be a balancer, with a frozen node beside this feed's.
     async fn drain_and_renew(&self, gateway: &mut Arc<Gateway>, mut feed: Feed) -> Error {
         loop {
             let needs_renewal = matches!(&feed, Feed::Events(it) if it.needs_renewal());
+            let earliest = Instant::now() + RECONNECT_GAP;
             let renewed = async {
                 loop {
-                    sleep(RENEW_AFTER).await;
-                    if let Ok(next) = Box::pin(self.connect(None)).await {
-                        return next;
+                    tokio::select! {
+                        () = sleep(RENEW_AFTER), if needs_renewal => {}
+                        () = self.client.0.gateways.until_long_absent(gateway) => {
+                            if !self.is_live.load(Relaxed) {
+                                return Err(Error::lost(&gateway.endpoint.url, "it has fallen silent"));
+                            }
+                            sleep_until(earliest).await;
+                        }
+                    }
+                    match Box::pin(self.connect(None)).await {
+                        Ok(next) => return Ok(next),
+                        Err(_) => sleep(RECONNECT_GAP).await,
                     }
                 }
             };
             (*gateway, feed) = tokio::select! {
+                biased;
                 error = self.drain(gateway, feed) => return error,
-                next = renewed, if needs_renewal => next,
+                next = renewed => match next {
+                    Ok(next) => next,
+                    Err(error) => return error,
+                },
             };
         }
     }
 
     /// Takes all that the feed brings, and returns why it has ended.
     async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
-        let (shared, url) = (&self.client.0, &gateway.endpoint.url);
+        let url = &gateway.endpoint.url;
         let proofs = feed.proofs();
         let mut last_version = None;
         let answers = async {
@@ -151,9 +168,6 @@ impl Follower {
             // First, so that no answer is called current before its lateness is known.
             never = judging => match never {},
             error = answers => error,
-            () = shared.gateways.until_long_absent(gateway) => {
-                return Error::lost(url, "it has fallen silent");
-            }
         };
         // The next connection would wait for a frozen gateway, or meet a proxy's stream, all over again.
         if !self.mailbox.is_proved() || last_version.is_none() {

@@ -35,7 +35,8 @@ impl<R: DeserializeOwned> Watch<R> {
         let object = ObjectKey::new(names[0], names[1]);
         let lacks_floor = !client.session().begin_watch(object, Instant::now().into_std());
         let (names, mailbox) = (names.map(str::to_owned), Arc::default());
-        let follower = Follower { client, names, args, mailbox, lacks_floor: lacks_floor.into() };
+        let (lacks_floor, is_live) = (lacks_floor.into(), false.into());
+        let follower = Follower { client, names, args, mailbox, lacks_floor, is_live };
         Self {
             object,
             has_versions: true,
@@ -49,6 +50,7 @@ impl<R: DeserializeOwned> Watch<R> {
         self.has_versions = false;
         self.follower.mailbox.stall_on_errors();
         self.follower.lacks_floor.store(false, Relaxed);
+        self.follower.is_live.store(true, Relaxed);
         self
     }
 

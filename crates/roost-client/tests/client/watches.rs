@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use roost_client::{Client, Protocol, Watch};
+use roost_client::{Client, Protocol, Watch, WatchStatus};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, of_node, success, write};
+use crate::live::until;
+use crate::scripted::{ENDLESS, Gateway, NEVER, drive_the_clock, listen, of_node, success, write};
 
 /// Well short of the time after which a connection is given up.
 const SOON: Duration = Duration::from_secs(3);
@@ -148,6 +149,19 @@ async fn a_watch_follows_the_calls_that_have_left_a_frozen_gateway() {
         let (mut watch, _gateways) = deserted_watch(protocol).await;
         assert_eq!(timeout(SOON, next_version(&mut watch)).await, Ok(6));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visit_at_a_gateway_that_calls_have_left_lasts_until_the_next_has_begun() {
+    drive_the_clock();
+    let first = Gateway::start(vec![(ENDLESS, events(&[0])), NEVER]).await;
+    let spare = Gateway::start(vec![success(6), success(6), NEVER]).await;
+    let client =
+        Client::builder([&first.url, &spare.url]).protocol(Protocol::Http2).build().unwrap();
+    let visit = client.object("room", "r").attend("join", &()).await.unwrap();
+    write(&client).await;
+    until(|| spare.headers("accept").iter().any(|it| it.starts_with("text/event-stream"))).await;
+    assert_eq!(*visit.status().borrow(), WatchStatus::Current);
 }
 
 #[tokio::test(start_paused = true)]

@@ -327,6 +327,27 @@ async fn an_attendance_is_not_current_once_its_gateway_has_been_cut_off_for_five
     assert!(open().await.headers().get("roost-watch").is_some_and(|it| it == "stalled"));
 }
 
+#[tokio::test]
+async fn an_attendee_who_gives_up_just_after_a_stall_has_ten_seconds_to_come_back() {
+    let cluster = Cluster::start().await;
+    let observer = through(&cluster, &[0], Protocol::Auto);
+    let path = "/v1/objects/room/r@a/join?user=ann";
+    let mut visit = streams::Events::at(&cluster.client(4), path, "; renewals=on").await;
+    visit.next().await.unwrap();
+    let mut until_told = async |word| while !visit.next_block().await.unwrap().contains(word) {};
+    (0..4).for_each(|node| cluster.signal(node, Signal::STOP));
+    until_told("stalled").await;
+    let stalled_at = Instant::now();
+    (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
+    until_told("current").await;
+    // On a starved machine the stall may be long past.
+    let is_just_after = stalled_at.elapsed() < Duration::from_secs(4);
+    let gave_up_at = Instant::now();
+    drop(visit);
+    until_present(&observer, &[], &[]).await;
+    assert!(!is_just_after || gave_up_at.elapsed() >= Duration::from_secs(10));
+}
+
 /// Joins on a runtime that then stands still, as a frozen process does, until the result is dropped.
 async fn attend_and_freeze(cluster: &Cluster, protocol: Protocol) -> impl Sized + use<> {
     let url = cluster.config.addresses[1].url.clone();

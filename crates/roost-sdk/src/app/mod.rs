@@ -489,14 +489,19 @@ fn run_special(
         ))),
         MethodKind::Schedule => schedule::take_step(class, invocation, draft),
         MethodKind::Presence => {
-            presence::take_step(invocation, draft, &arguments_of, &|call, caller, claims| {
-                let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
-                let rows = Arc::clone(&invocation.rows);
-                let invocation = Invocation { call, caller, claims, rows, ..*invocation };
-                // A join is checked as its leaving will be, so nobody enters who could not leave.
-                check_call(name, hook, &invocation, gaps, Author::Visitor)?;
-                run_method(name, hook, &invocation, draft).map(|_| hook.kind)
-            })
+            presence::take_step(
+                invocation,
+                draft,
+                (&arguments_of, class.schema),
+                &|call, caller, claims, time| {
+                    let hook = hook_named(&call.method).ok_or(Failure::NoSuchMethod)?;
+                    let rows = Arc::clone(&invocation.rows);
+                    let invocation = Invocation { call, caller, claims, rows, time, ..*invocation };
+                    // A join is checked as its leaving will be, so nobody enters who could not leave.
+                    check_call(name, hook, &invocation, gaps, Author::Visitor)?;
+                    run_method(name, hook, &invocation, draft).map(|_| hook.kind)
+                },
+            )
         }
     }
 }

@@ -21,6 +21,9 @@ const ENVELOPE_BYTES: usize = 64;
 /// A step of a migration ends once it has used its rows, or so many bytes.
 const STEP_BYTES: usize = 256 << 10;
 
+/// A key, and its row if it has one.
+type ReadRow = (Bytes, Option<Bytes>);
+
 type EndStep = Rc<dyn Fn(&Draft)>;
 
 pub struct Draft {
@@ -39,6 +42,8 @@ pub struct Draft {
     pub(crate) is_transient: Cell<bool>,
     pub(crate) has_read_claims: Cell<bool>,
     pub(crate) guard: Guard,
+    /// Only within [`Self::noting_reads`].
+    noted_reads: RefCell<Option<Vec<ReadRow>>>,
     /// Only while a migration runs.
     end_step: RefCell<Option<EndStep>>,
     /// How many the step has used, and may use.
@@ -69,6 +74,7 @@ impl Draft {
             is_transient: Cell::new(false),
             has_read_claims: Cell::new(false),
             guard,
+            noted_reads: RefCell::new(None),
             end_step: RefCell::new(None),
             step_rows: Cell::new(None),
             steps_taken: Cell::new(0),
@@ -104,6 +110,12 @@ impl Draft {
         counts.iter().zip(counted).for_each(|(count, before)| count.set(before));
         marks.iter().zip(marked).for_each(|(mark, before)| mark.set(before));
         ended
+    }
+
+    /// Also gives the stored rows that `work` has read by their keys.
+    pub(crate) fn noting_reads<T>(&self, work: impl FnOnce() -> T) -> (T, Vec<ReadRow>) {
+        self.noted_reads.replace(Some(Vec::new()));
+        (work(), self.noted_reads.take().unwrap_or_default())
     }
 
     /// Comes before each use of a row, which is to write so many bytes.
@@ -156,7 +168,11 @@ impl Draft {
 
     /// The row as it was when the turn began.
     pub(super) fn stored(&self, key: &[u8]) -> Option<Bytes> {
-        self.stored.get(key)
+        let row = self.stored.get(key);
+        if let Some(noted) = &mut *self.noted_reads.borrow_mut() {
+            noted.push((Bytes::copy_from_slice(key), row.clone()));
+        }
+        row
     }
 
     /// Whether it helps to [say](super::GuestField::note_members_used) which members of a row were used.

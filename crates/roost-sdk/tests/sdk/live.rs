@@ -5,7 +5,8 @@ use std::time::Duration;
 use roost_sdk::presence::{Lease, Step};
 use roost_sdk::testing::World;
 use roost_sdk::{
-    App, Caller, Cell, Class, Events, Failure, List, ListPage, Refusal, State, Turn, class,
+    App, Caller, Cell, Class, Events, Failure, List, ListPage, Refusal, State, Table, Timestamp,
+    Turn, class,
 };
 
 #[derive(State)]
@@ -334,6 +335,69 @@ fn a_method_that_reads_claims_judges_each_token_of_an_attendee_and_counts_them_o
     assert_eq!((standing(), joined.take().len()), ((true, 1), 1));
     [first, renewed, though_full].into_iter().for_each(|it| it.leave());
     assert_eq!(standing(), (false, 1));
+}
+
+#[derive(State)]
+struct Show {
+    is_full: Cell<bool>,
+    doors_shut_at: Cell<Option<Timestamp>>,
+    closures: Table<u32, bool>,
+}
+
+#[class]
+impl Show {
+    #[roost(users, on_leave = left)]
+    pub fn join(&mut self, turn: &mut Turn<Self>) -> Result<(), No> {
+        let is_late = self.doors_shut_at.get().is_some_and(|it| turn.now() > it);
+        if self.is_full.get() || is_late || self.closures.iter().next().is_some() {
+            return Err(No::Full);
+        }
+        if turn.claims().get("banned").is_some() { Err(No::Locked) } else { Ok(()) }
+    }
+
+    #[roost(internal)]
+    fn left(&mut self) {}
+
+    pub fn open(&mut self, turn: &mut Turn<Self>) {
+        self.doors_shut_at.set(&Some(turn.now() + Duration::from_secs(1)));
+    }
+
+    pub fn close(&mut self) {
+        self.closures.insert(&1, &true);
+    }
+
+    pub fn fill(&mut self) {
+        self.is_full.set(&true);
+    }
+}
+
+#[test]
+fn a_ban_takes_hold_though_the_method_refuses_newcomers_before_it_reads_claims() {
+    for is_filled in [true, false] {
+        let world = World::new(App::new().with_class::<Show>());
+        let attend =
+            |user, claims| world.user_with_claims(user, claims).attend("s", Show::CALL.join());
+        let refusal = |user, claims| attend(user, claims).err()?.refusal().map(String::from);
+        world.call("s", Show::CALL.open()).unwrap();
+        let _first = attend("ann", serde_json::json!({"jti": 1})).unwrap();
+        match is_filled {
+            true => world.call("s", Show::CALL.fill()).unwrap(),
+            false => world.advance(Duration::from_secs(2)),
+        }
+        assert_eq!(refusal("ann", serde_json::json!({"banned": true})).as_deref(), Some("locked"));
+        assert_eq!(refusal("ann", serde_json::json!({"jti": 2})), None);
+        assert_eq!(refusal("bob", serde_json::json!({})).as_deref(), Some("full"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_ban_takes_hold_though_the_method_refuses_newcomers_by_a_range() {
+    let world = World::new(App::new().with_class::<Show>());
+    let attend = |claims| world.user_with_claims("ann", claims).attend("s", Show::CALL.join());
+    let _first = attend(serde_json::json!({})).unwrap();
+    world.call("s", Show::CALL.close()).unwrap();
+    assert!(attend(serde_json::json!({"banned": true})).is_err(), "KNOWN BUG: she stays");
 }
 
 #[derive(State)]

@@ -36,6 +36,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(1);
 /// A client gives up a stalled visit to join through another node, which may take until an outage ends.
 const LINGER_IF_STALLED: Duration = Duration::from_secs(10);
+/// A stall may be over by the time that its news has reached a client, and the client has given up.
+const STALL_HEEDED_WITHIN: Duration = Duration::from_secs(5);
 const LONGEST_EXIT: Duration = Duration::from_secs(30);
 
 /// The objects that are visited through this node.
@@ -134,7 +136,8 @@ pub async fn attend(node: impl Gateway, feed: Arc<Feed>, claims: Option<Claims>)
         () = feed.ended.notified() => {}
         never = visit.stay() => match never {},
     }
-    let is_stalled = visit.lease.borrow().renewed_at + CURRENT_FOR <= clock::instant();
+    let is_stalled = visit.lease.borrow().renewed_at + CURRENT_FOR <= clock::instant()
+        || feed.was_stalled_within(STALL_HEEDED_WITHIN);
     sleep(if is_stalled { LINGER_IF_STALLED } else { LINGER }).await;
     // The clients of a node that stops will connect elsewhere before its lease lapses.
     if !node.is_stopping() {

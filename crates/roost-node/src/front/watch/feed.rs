@@ -60,6 +60,8 @@ pub struct Status {
     pub lacks_room: bool,
     /// How many stalls have begun.
     pub stalls: u64,
+    /// When the last one ended.
+    recovered_at: Option<Instant>,
     pub watchers: usize,
     pub parked: Parked,
 }
@@ -153,11 +155,20 @@ impl Feed {
         }
     }
 
+    pub fn was_stalled_within(&self, span: Duration) -> bool {
+        let status = &mut *self.status.lock();
+        self.check_proof(status);
+        status.is_stalled() || status.recovered_at.is_some_and(|it| clock::instant() < it + span)
+    }
+
     /// Has the watchers look again afterwards.
     fn change(&self, status: &mut Status, change: impl FnOnce(&mut Status)) {
         let was_stalled = status.is_stalled();
         change(status);
         status.stalls += u64::from(status.is_stalled() && !was_stalled);
+        if was_stalled && !status.is_stalled() {
+            status.recovered_at = Some(clock::instant());
+        }
         let bytes = status.latest.as_ref().map_or(0, |latest| latest.update.bytes());
         self.watches.fan_out.wake(&self.watches.threads, &mut status.parked, bytes);
     }

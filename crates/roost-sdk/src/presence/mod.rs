@@ -8,6 +8,8 @@
 //! All of this is ordinary rows and timers of the object, which one hidden method changes. A delete or a
 //! put-back makes the object forget visits, so nobody then leaves until gateways have had time to enter them.
 
+mod scene;
+
 use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -21,6 +23,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use self::scene::Scene;
 use crate::class::{
     Audience, DEFAULT_KEY_LIFETIME, EncodedResult, MethodDefinition, encode_result, parse,
 };
@@ -29,7 +32,7 @@ use crate::ordered::Ordered;
 use crate::runtime::{Call, Invocation, MethodKind, Rows, Timer};
 use crate::shape::{Carried, Obstacle};
 use crate::state::{Draft, Field, FieldType};
-use crate::{Caller, Cell, Claims, Failure, Table, limits};
+use crate::{Caller, Cell, Claims, Failure, Table, Timestamp, limits};
 
 /// No method of a tenant's can have this name.
 const METHOD: &str = "~presence";
@@ -123,18 +126,24 @@ struct Visitor {
     /// Those with which a user joined, if the method read them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     claims: Option<String>,
+    /// It is kept with the claims.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    scene: Option<Scene>,
 }
 
 /// The arguments of the class's method of that name.
 type ArgumentsOf<'a> = &'a dyn Fn(&str) -> &'static [Carried];
 
-/// Runs one of the class's own methods within this turn, for that caller with those claims.
-type RunHook<'a> = &'a dyn Fn(&Call, &Caller, Option<&Claims>) -> Result<MethodKind, Failure>;
+/// Runs one of the class's own methods within this turn, for that caller with those claims, at that time.
+type RunHook<'a> =
+    &'a dyn Fn(&Call, &Caller, Option<&Claims>, Timestamp) -> Result<MethodKind, Failure>;
 
 struct Presence<'a> {
     invocation: &'a Invocation<'a>,
     draft: &'a Draft,
     arguments_of: ArgumentsOf<'a>,
+    /// The class's.
+    schema: u32,
     /// The version since which each has stood, which no other shares.
     leases: Table<u64, u64>,
     /// Visitors' names, by that version and the visit.
@@ -177,10 +186,10 @@ pub fn hook_of(call: &Call, rows: Arc<dyn Rows>) -> Option<Call> {
 pub(crate) fn take_step(
     invocation: &Invocation<'_>,
     draft: &Rc<Draft>,
-    arguments_of: ArgumentsOf<'_>,
+    (arguments_of, schema): (ArgumentsOf<'_>, u32),
     run: RunHook<'_>,
 ) -> Result<EncodedResult, Failure> {
-    let mut presence = Presence::open(invocation, draft, arguments_of);
+    let mut presence = Presence::open(invocation, draft, arguments_of, schema);
     let is_restored = presence.end_restored_leases();
     let mut since = None;
     match parse(&invocation.call.args)? {
@@ -212,12 +221,14 @@ impl<'a> Presence<'a> {
         invocation: &'a Invocation<'a>,
         draft: &'a Rc<Draft>,
         arguments_of: ArgumentsOf<'a>,
+        schema: u32,
     ) -> Self {
         let field = |nth: usize| Field::new(draft, &FIELDS[nth]);
         Self {
             invocation,
             draft,
             arguments_of,
+            schema,
             leases: field(0).into(),
             visits: field(1).into(),
             visitors: field(VISITORS_FIELD).into(),
@@ -295,9 +306,10 @@ impl<'a> Presence<'a> {
                 visitor
             }
             None => {
-                let Invocation { caller, claims, .. } = *self.invocation;
+                let Invocation { caller, claims, time, .. } = *self.invocation;
                 let join = Call { method, args: args.clone().into() };
-                let MethodKind::Join { on_leave } = run(&join, caller, claims)? else {
+                let (joined, read) = self.draft.noting_reads(|| run(&join, caller, claims, time));
+                let MethodKind::Join { on_leave } = joined? else {
                     return Err(Failure::NoSuchMethod);
                 };
                 let read_as = self.reading_of(on_leave, &args);
@@ -306,7 +318,8 @@ impl<'a> Presence<'a> {
                     && self.draft.guard.gaps().is_upgraded_to(0, 6);
                 let claims =
                     claims.filter(|_| is_kept && !user.is_empty()).map(|it| it.json().into());
-                Visitor { visits: 0, on_leave: on_leave.into(), args, read_as, claims }
+                let scene = claims.is_some().then(|| Scene::new(time, self.schema, read));
+                Visitor { visits: 0, on_leave: on_leave.into(), args, read_as, claims, scene }
             }
         };
         // It is read again, since the method may have deleted the object.
@@ -326,6 +339,7 @@ impl<'a> Presence<'a> {
 
     /// A user's further visit may have another token. So it is refused if, on leaving, they could not join
     /// with that one. A refusal that their first token would get too, as of a full room, is only for newcomers.
+    /// It may hide a ban, so both tokens are then tried on what the first one met.
     fn judge_claims(
         &self,
         visitor: &Visitor,
@@ -333,28 +347,36 @@ impl<'a> Presence<'a> {
         run: RunHook<'_>,
     ) -> Result<(), Failure> {
         let leave = Call { method: visitor.on_leave.clone(), args: visitor.args.clone().into() };
-        let attempt =
-            |call, caller, claims| catch_unwind(AssertUnwindSafe(|| run(call, caller, claims)));
-        let rejoin = |claims| {
+        let attempt = |call, caller, claims, time| {
+            catch_unwind(AssertUnwindSafe(|| run(call, caller, claims, time)))
+        };
+        let rejoin = |claims, scene: Option<&Scene>| {
             self.draft.rehearse(|| {
-                drop(attempt(&leave, &Caller::Itself, None));
-                attempt(join, self.invocation.caller, claims)
+                let now = self.invocation.time;
+                drop(attempt(&leave, &Caller::Itself, None, now));
+                let put_back = || scene.map_or(now, |it| it.put_back(self.draft));
+                let time = catch_unwind(AssertUnwindSafe(put_back))?;
+                attempt(join, self.invocation.caller, claims, time)
             })
         };
         let first = visitor.claims.clone().map(Claims::of_json);
-        let verdict = match rejoin(self.invocation.claims) {
-            // Its gateway may have admitted it by an earlier release.
-            Ok(Err(failure @ Failure::Forbidden(_))) => return Err(failure),
-            Ok(Ok(_)) => return Ok(()),
-            _ if first.is_none() => return Ok(()),
-            verdict => verdict,
-        };
-        match (verdict, rejoin(first.as_ref())) {
-            (Ok(Err(now)), Ok(Err(then))) if now.refusal() == then.refusal() => Ok(()),
-            (Err(_), Err(_)) => Ok(()),
-            (Ok(verdict), _) => verdict.map(drop),
-            (Err(panic), _) => resume_unwind(panic),
+        let first_scene = visitor.scene.as_ref().filter(|it| it.is_of(self.schema));
+        for scene in [None].into_iter().chain(first_scene.map(Some)) {
+            let verdict = match rejoin(self.invocation.claims, scene) {
+                // Its gateway may have admitted it by an earlier release.
+                Ok(Err(failure @ Failure::Forbidden(_))) => return Err(failure),
+                Ok(Ok(_)) => return Ok(()),
+                _ if first.is_none() => return Ok(()),
+                verdict => verdict,
+            };
+            match (verdict, rejoin(first.as_ref(), scene)) {
+                (Ok(Err(now)), Ok(Err(then))) if now.refusal() == then.refusal() => {}
+                (Err(_), Err(_)) => {}
+                (Ok(verdict), _) => return verdict.map(drop),
+                (Err(panic), _) => resume_unwind(panic),
+            }
         }
+        Ok(())
     }
 
     /// `None` if even this build would misread it, so that a visitor can always leave under its own.
@@ -417,8 +439,8 @@ impl<'a> Presence<'a> {
                 return Err(misread.failure());
             }
             self.visitors.remove(name);
-            let Invocation { caller, claims, .. } = *self.invocation;
-            run(&Call { method: on_leave, args: args.into() }, caller, claims)?;
+            let Invocation { caller, claims, time, .. } = *self.invocation;
+            run(&Call { method: on_leave, args: args.into() }, caller, claims, time)?;
         }
         Ok(())
     }
