@@ -33,6 +33,8 @@ pub struct Exports {
     pub routes: Vec<Value>,
     /// Whether its routes ask for the parts of their requests. Older ones are given them all.
     pub asks_for_requests: bool,
+    /// Whether a row may have only the properties that its type lists. Older ones may rely on losing others.
+    pub stores_whole_values: bool,
     pub turn: Value,
     /// What a turn returns to have its callback answer. It is undefined in an older bundle.
     pub later: Value,
@@ -92,9 +94,21 @@ impl Program {
         what: &str,
     ) -> Result<Data> {
         let taken = expected.take(js, &self.exports.atoms, value, Bounds::Enforced);
-        Mismatch::explain(taken, || {
-            format!("`{what}` was given a value that does not fit its type")
-        })
+        Mismatch::explain(taken, || unfit(what))
+    }
+
+    /// A value that a method stores in the field `name`.
+    pub fn take_row(
+        &self,
+        js: &mut Js,
+        expected: &'static Type,
+        value: Value,
+        name: &str,
+    ) -> Result<Data> {
+        if !self.exports.stores_whole_values {
+            return self.take(js, expected, value, name);
+        }
+        Mismatch::explain(expected.take_whole(js, &self.exports.atoms, value), || unfit(name))
     }
 
     pub fn take_call(&self, js: &mut Js, method: &'static Method, args: Value) -> Result<Call> {
@@ -107,6 +121,10 @@ impl Program {
         let taken = expected.take(js, &self.exports.atoms, value, Bounds::Ignored);
         Mismatch::explain(taken, || "the result does not fit its type".into())
     }
+}
+
+fn unfit(what: &str) -> String {
+    format!("`{what}` was given a value that does not fit its type")
 }
 
 fn report(source_map: &SourceMap, Fault { message, stack, .. }: &Fault) -> String {
@@ -135,6 +153,7 @@ fn read_exports(
         effects: list(js, "effects")?,
         routes: list(js, "routes")?,
         asks_for_requests: js.get_named(all, "asksForRequests")? == Value::bool(true),
+        stores_whole_values: js.get_named(all, "storesWholeValues")? == Value::bool(true),
         turn: js.get_named(all, "turn")?,
         later: js.get_named(all, "later")?,
         is_refusal: js.get_named(all, "isRefusal")?,

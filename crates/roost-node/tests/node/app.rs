@@ -110,6 +110,10 @@ impl Counter {
         self.note.set(&note);
     }
 
+    pub fn write_number(&mut self, note: f64) {
+        self.note.set(&note.into());
+    }
+
     pub fn note(&self) -> Value {
         self.note.get()
     }

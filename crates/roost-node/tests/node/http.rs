@@ -198,7 +198,7 @@ async fn a_key_is_the_same_with_and_without_quotes() {
 async fn one_key_does_not_cover_two_numbers_that_round_alike() {
     let cluster = Cluster::start().await;
     let keyed = cluster.client(0).with("idempotency-key", "k");
-    let write = |number| keyed.call("c@a/write_note", format!(r#"{{"note":{number}}}"#));
+    let write = |number| keyed.call("c@a/write_number", format!(r#"{{"note":{number}}}"#));
     write("100000000000000000001").await.result();
     write("1.00000000000000000001e20").await.result();
     assert_eq!(write("100000000000000000002").await.refusal(), (422, "key_reused"));

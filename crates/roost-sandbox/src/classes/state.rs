@@ -227,6 +227,11 @@ impl Field {
 
     fn encode(&self, js: &mut Js, value: Value) -> Result<Bytes> {
         let description::Field { name, value: expected, .. } = self.described;
-        Ok(self.scope.program.take(js, expected, value, name)?.to_json())
+        let taken = match self.scope.rights {
+            // To drop properties is its job.
+            Rights::Migrate => self.scope.program.take(js, expected, value, name),
+            _ => self.scope.program.take_row(js, expected, value, name),
+        };
+        Ok(taken?.to_json())
     }
 }

@@ -28,6 +28,10 @@ pub(super) trait Source: Sized {
 
     fn open(&mut self, value: Self::Value) -> Result<Seen<Self>>;
     fn member(&mut self, object: &mut Self::Object, name: &Name) -> Result<Seen<Self>>;
+    /// Fails if to leave out the object's other members would be a loss.
+    fn require_listed(&mut self, _: &Self::Object, _: &Type) -> Result<()> {
+        Ok(())
+    }
     /// What the object's `toJSON` gives, or else the object.
     fn json_form(&mut self, object: Self::Object) -> Result<Seen<Self>>;
     /// `expected` is the type of each.
@@ -162,6 +166,7 @@ impl<S: Source> Checker<S> {
             (Type::Record { value }, Seen::Object(object)) => self.entries(value, object)?,
             (Type::Json, Seen::Object(object)) => self.entries(expected, object)?,
             (Type::Object { members }, Seen::Object(object)) => {
+                self.source.require_listed(&object, expected)?;
                 self.members(None, members, object)?
             }
             (Type::Union { tag, variants }, Seen::Object(mut object)) => {
@@ -171,6 +176,7 @@ impl<S: Source> Checker<S> {
                     let words = variants.iter().map(|it| it.name.clone()).collect();
                     return Err(at(&tag.text)(unexpected(&Type::Enum { words }, &word)));
                 };
+                self.source.require_listed(&object, expected)?;
                 let tag = (tag, Data::Text(variant.name.clone()));
                 self.members(Some(tag), &variant.members, object)?
             }

@@ -5,7 +5,7 @@ use roost_sdk::limits::RESULT_BYTES;
 use wasmtime::Result;
 
 use super::check::{Checker, Seen, Source};
-use super::{Bounds, Data, Mismatch, Name, Type};
+use super::{Bounds, Data, Member, Mismatch, Name, Type};
 use crate::vm::{Atom, Js, ObjectClass, Tag, Value};
 
 /// Keeping the shapes of an object takes the square of their number.
@@ -21,6 +21,25 @@ impl Type {
         bounds: Bounds,
     ) -> Result<Data> {
         Reader::read(js, atoms, bounds, |checker| checker.check(self, value))
+    }
+
+    /// As [`Self::take`], but a property that the type does not list is a mismatch.
+    pub fn take_whole(&'static self, js: &mut Js, atoms: &[Atom], value: Value) -> Result<Data> {
+        Reader::read(js, atoms, Bounds::Enforced, |checker| {
+            checker.source.takes_whole = true;
+            checker.check(self, value)
+        })
+    }
+
+    /// Any variant's member counts, since code changes a value's variant by spreading it.
+    fn lists(&self, atoms: &[Atom], atom: Atom) -> bool {
+        let has = |members: &[Member]| members.iter().any(|it| atoms[it.name.place] == atom);
+        match self {
+            Self::Union { tag, variants } => {
+                atoms[tag.place] == atom || variants.iter().any(|it| has(&it.members))
+            }
+            other => has(other.members()),
+        }
     }
 
     pub fn member_named(&self, atoms: &[Atom], atom: Atom) -> Option<&str> {
@@ -120,6 +139,7 @@ struct Reader<'a, 'js> {
     /// No more than the length of the value's JSON. One small array can hold another many times over,
     /// so the sandbox's own limit on memory does not bound the host's copy.
     bytes: usize,
+    takes_whole: bool,
 }
 
 impl<'a, 'js> Reader<'a, 'js> {
@@ -129,7 +149,7 @@ impl<'a, 'js> Reader<'a, 'js> {
         bounds: Bounds,
         check: impl FnOnce(&mut Checker<Self>) -> Result<Data>,
     ) -> Result<Data> {
-        let reader = Self { js, atoms, held: Vec::new(), bytes: 0 };
+        let reader = Self { js, atoms, held: Vec::new(), bytes: 0, takes_whole: false };
         let mut checker = Checker::new(reader, bounds);
         let data = check(&mut checker)?;
         let Self { js, held, .. } = checker.source;
@@ -209,6 +229,26 @@ impl Source for Reader<'_, '_> {
             return Ok(Seen::Missing);
         }
         self.open(value)
+    }
+
+    fn require_listed(&mut self, object: &Value, expected: &Type) -> Result<()> {
+        if !self.takes_whole {
+            return Ok(());
+        }
+        for key in self.js.keys(*object)? {
+            if !expected.lists(self.atoms, key) {
+                self.js.burn_fuel()?;
+                let value = self.js.get(*object, key)?;
+                if self.hold(value) != Value::UNDEFINED {
+                    let name = self.js.name_of(key)?.ok_or_else(broken_text)?;
+                    return Err(Mismatch::error(format!(
+                        "`{name}` would be lost: list it in the type, or leave it out of the value"
+                    )));
+                }
+            }
+            self.js.free_atom(key)?;
+        }
+        Ok(())
     }
 
     fn json_form(&mut self, object: Value) -> Result<Seen<Self>> {

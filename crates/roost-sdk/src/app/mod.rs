@@ -431,6 +431,9 @@ fn check_call(
     author: Author,
 ) -> Result<(), Failure> {
     method.admit(caller, claims, id, &call.args)?;
+    if author == Author::Client && !method.read_only {
+        Carried::require_unrounded((method.arguments)(), call)?;
+    }
     match Carried::find_in_call(&method.arguments, class, call, gaps, author) {
         Some(Obstacle::LackingMember(path)) => Err(waiting_for(&path, caller)),
         Some(misread) => Err(misread.failure()),

@@ -27,6 +27,7 @@ use serde::de::DeserializeOwned;
 use visitor_keys::AllowedKeys;
 
 use crate::runtime::{self, Address};
+use crate::shape::rounding::may_have_long_number;
 use crate::shape::{Declared, Gaps};
 use crate::{Call, Caller, Claims, Class};
 
@@ -169,6 +170,10 @@ impl Edge {
         let seen = lacking::search::<T>(&gaps, self.request.body(), declared);
         if let Some(path) = seen.dropped {
             return Err(Problem::old_build(Gaps::failure_at(path)));
+        }
+        let may_round = declared.filter(|_| may_have_long_number(self.request.body()));
+        if let Some(why) = may_round.and_then(|it| it.views().find_rounded(self.request.body())) {
+            return Err(self.unfit_body(why));
         }
         self.guard.add(seen.kept);
         self.guard.on_body_typed();

@@ -3,6 +3,7 @@
 
 use super::describe::Described;
 use super::details::{effect_path, method_path};
+use super::rounding::may_have_long_number;
 use super::{Declared, Gaps, Views, text};
 use crate::runtime::{Call, Failure};
 
@@ -76,6 +77,18 @@ impl Carried {
         Self::find_among(arguments(), call, |argument, value| {
             argument.find(|| method_path(class, &call.method), value, gaps, author)
         })
+    }
+
+    /// A client's write must not succeed with another number than it has sent.
+    pub(crate) fn require_unrounded(arguments: &[Self], call: &Call) -> Result<(), Failure> {
+        let may_round = arguments.iter().any(|it| it.views.with_loose_numbers.is_some());
+        if !may_round || !may_have_long_number(&call.args) {
+            return Ok(());
+        }
+        let found = Self::find_among(arguments, call, |argument, value| {
+            Some(format!("in `{}`: {}", argument.name, argument.views.find_rounded(value)?))
+        });
+        found.map_or(Ok(()), |why| Err(Failure::BadArguments(why)))
     }
 
     /// Shows `find` each of the arguments that the call has.

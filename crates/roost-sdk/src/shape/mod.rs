@@ -30,6 +30,7 @@ mod record;
 mod restrictions;
 mod results;
 mod returns;
+pub(crate) mod rounding;
 mod schema;
 mod span_notes;
 mod strays;

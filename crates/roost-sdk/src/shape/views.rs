@@ -38,6 +38,8 @@ pub struct Views {
     pub(super) may_misread: bool,
     /// It has a `Value`, which rounds the long numbers that another build's `Json` has kept.
     pub(super) may_round: bool,
+    /// What it reads, if that has a place for any JSON that holds numbers as doubles.
+    pub(super) with_loose_numbers: Option<Shape>,
     /// The paths of a Rust type's enums beside whose variants another build may have had a map.
     open_enums: Vec<String>,
 }
@@ -56,7 +58,7 @@ impl Views {
         let (read, written) =
             (TypeSchema::read_by::<T>(Grain::Detail), TypeSchema::written_by::<T>());
         let views = Self::new(read, written, Box::new(keeps));
-        let may_round = views.read_schema.shape(Grain::Exactness).has(&|it| *it == Shape::Any);
+        let may_round = views.with_loose_numbers.is_some();
         let may_misread =
             may_round || views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
         let places = views.read.places("").into_iter();
@@ -88,7 +90,9 @@ impl Views {
         let is_misled_by_members = read.has(&Shape::is_strict)
             && read.has(&|shape| shape.is_untagged() && shape.has(&may_be_strict));
         let may_confuse_variants = read.has(&Shape::is_untagged);
+        let exactness = Some(read_schema.shape(Grain::Exactness));
         Self {
+            with_loose_numbers: exactness.filter(|shape| shape.has(&|it| *it == Shape::Any)),
             rewrite: None,
             option_trial: None,
             may_misread: false,

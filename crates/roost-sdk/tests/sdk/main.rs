@@ -17,6 +17,9 @@ mod lacking_members;
 mod lifetime;
 mod list_marks;
 mod live;
+// With `arbitrary_precision`, a `Value` keeps every digit.
+#[cfg(not(feature = "test-json-features"))]
+mod long_numbers;
 mod member_paths;
 mod members_and_nulls;
 mod misread_work;

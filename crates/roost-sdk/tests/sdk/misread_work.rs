@@ -265,7 +265,8 @@ fn work_whose_long_number_a_value_would_round_is_kept() {
         // With `arbitrary_precision`, a `Value` keeps every digit.
         let expected = if cfg!(feature = "test-json-features") { long } else { "as another value" };
         assert!(rung.clone().unwrap_or_else(|why| why).contains(expected), "{rung:?}");
-        assert!(ring(clock!(Value), clock!(Value), &about).is_ok());
+        let rounded = about.replace(long, "0.12345678901234568");
+        assert!(ring(clock!(Value), clock!(Value), &rounded).is_ok());
     }
     assert!(ring(clock!(Json), clock!(Value), r#"{"b":1e2,"a":[0.10,7]}"#).is_ok());
 }

@@ -130,6 +130,7 @@ export function link(app: App | undefined) {
     effects: effects.map(effectRunner),
     routes: routes.map(routeRunner),
     asksForRequests: true,
+    storesWholeValues: true,
     turn,
     later,
     isRefusal: (thrown: unknown) => thrown instanceof Refusal,

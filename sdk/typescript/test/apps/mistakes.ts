@@ -3,7 +3,7 @@
 
 import { app, cell, Refusal, read, t, write } from "roost-sdk";
 
-let calls = 0;
+let calls = 0; // roost-scratch: calls, kept
 const kept: unknown[] = [];
 const view = new DataView(new ArrayBuffer(256 * 1025));
 

@@ -8,7 +8,7 @@ import * as z from "zod";
 const sleep = (milliseconds: number) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 const withPort = { args: { port: t.int() }, returns: t.json() };
 const plain = { returns: t.json() };
-let mine: number[] = [];
+let mine: number[] = []; // roost-scratch: mine
 
 const effects = [
   effect({ name: "post", ...withPort }, async ({ port }, { key }) => {
