@@ -1387,6 +1387,7 @@ Content-Type: ${type2}\r
       effects: effects.map(effectRunner),
       routes: routes.map(routeRunner),
       asksForRequests: true,
+      storesWholeValues: true,
       turn,
       later,
       isRefusal: (thrown) => thrown instanceof Refusal,
@@ -1460,7 +1461,9 @@ Content-Type: ${type2}\r
           throw new Refusal("not_admitted", "it is not your turn yet");
         }
         for (const seat2 of seats2) {
-          if (this.claims.has(seat2)) throw new Refusal("taken", "that seat is taken");
+          const owner = this.claims.get(seat2)?.buyer;
+          if (owner === buyer2) throw new Refusal("taken", "you have that seat already");
+          if (owner !== void 0) throw new Refusal("taken", "that seat is taken");
           this.claims.set(seat2, { state: "held", buyer: buyer2 });
           turn2.setTimer(`hold ${seat2}`, Date.now() + ttl_ms, this.lapse, { buyer: buyer2, seat: seat2 });
         }
@@ -1548,9 +1551,8 @@ Content-Type: ${type2}\r
       if (new Set(seats2).size < seats2.length) throw new Refusal("repeated_seat");
       for (const seat2 of seats2) {
         const claim = this.claims.get(seat2);
-        if (claim?.state !== "held" || claim.buyer !== buyer2) {
-          throw new Refusal("not_held", "you do not hold that seat");
-        }
+        if (claim?.buyer !== buyer2) throw new Refusal("not_held", "you do not hold that seat");
+        if (claim.state !== "held") throw new Refusal("not_held", "you have ordered that seat");
         turn2.cancelTimer(`hold ${seat2}`);
       }
     }

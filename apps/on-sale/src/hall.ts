@@ -47,7 +47,9 @@ export class Hall {
         throw new Refusal("not_admitted", "it is not your turn yet");
       }
       for (const seat of seats) {
-        if (this.claims.has(seat)) throw new Refusal("taken", "that seat is taken");
+        const owner = this.claims.get(seat)?.buyer;
+        if (owner === buyer) throw new Refusal("taken", "you have that seat already");
+        if (owner !== undefined) throw new Refusal("taken", "that seat is taken");
         this.claims.set(seat, { state: "held", buyer });
         turn.setTimer(`hold ${seat}`, Date.now() + ttl_ms, this.lapse, { buyer, seat });
       }
@@ -148,9 +150,8 @@ export class Hall {
     if (new Set(seats).size < seats.length) throw new Refusal("repeated_seat");
     for (const seat of seats) {
       const claim = this.claims.get(seat);
-      if (claim?.state !== "held" || claim.buyer !== buyer) {
-        throw new Refusal("not_held", "you do not hold that seat");
-      }
+      if (claim?.buyer !== buyer) throw new Refusal("not_held", "you do not hold that seat");
+      if (claim.state !== "held") throw new Refusal("not_held", "you have ordered that seat");
       turn.cancelTimer(`hold ${seat}`);
     }
   }

@@ -103,6 +103,39 @@ test("the till says that an order is being placed, and a reload goes on with it"
   assert.deepEqual(await chargesOf(ann), [4500]);
 });
 
+test("a second tab tells its buyer that their own hold and order are theirs", async (t) => {
+  await shop.openSale("tabs", 10);
+  const [first, payment] = [await visit(t, "tabs"), gate()];
+  const second = await browser.newPage();
+  t.after(() => second.close());
+  const buyer = await first.evaluate(() => sessionStorage.buyer);
+  await second.addInitScript((buyer) => sessionStorage.setItem("buyer", buyer), buyer);
+  await second.goto(first.url());
+  /** Clicks in the second tab, and holds back the call until the first has done its part. */
+  async function race(method: string, name: string, firstsPart: () => Promise<void>) {
+    const [sent, overtaken] = [gate(), gate()];
+    await second.route(`**/${method}*`, async (route) => {
+      sent.open();
+      await overtaken.opened;
+      await route.continue().catch(() => {});
+    });
+    await button(second, name).click();
+    await sent.opened;
+    await button(first, name).click();
+    await firstsPart();
+    overtaken.open();
+  }
+
+  await race("hold", "A1, free", () => button(first, "A1, mine").waitFor());
+  await second.getByText("A1: you have that seat already.").waitFor();
+  bank.beforeAnswer = () => payment.opened;
+  await race("start", "Buy 1 for $45.00", () => first.getByText("Taking payment").waitFor());
+  await second.getByText("Another order of yours is taking payment").waitFor();
+  payment.open();
+  await second.getByText("They’re yours, by another order: A1.").waitFor();
+  assert.deepEqual(await chargesOf(first), [4500]);
+});
+
 test("a phone shows an outage beside Buy, and an order made during it goes through", async (t) => {
   const signalAll = (signal: string) => cluster.nodes.map(({ pid }) => process.kill(pid, signal));
   await shop.openSale("outage", 10);
