@@ -197,6 +197,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [work-off-the-driver](work-off-the-driver.md) | The driver steps no shard, and any shard thread steps any runner |
 | [one-reader](one-reader.md) | One place answers snapshot reads, under the one watchdog |
 | [hot-objects-apart](hot-objects-apart.md) | A hot object moves to a shard of its own within its site |
+| [hot-objects-stay-apart](hot-objects-stay-apart.md) | Heat is smoothed and booked to leaders, one rest follows every move, and only an overloaded thread sends objects to other sites |
 | [runs-of-calls](runs-of-calls.md) | Calls of one object share a turn, and what a call still costs |
 | [cheap-door](cheap-door.md) | Flat headers and fewer client threads at work; the staged loop that lost |
 | [quiet-checkpoints](quiet-checkpoints.md) | Freed memory is kept for a minute, so that the next generation of rows reuses it |

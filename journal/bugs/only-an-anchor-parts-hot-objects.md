@@ -8,6 +8,6 @@
 
 **Fix.** Any leader parts hot objects. In the tracing model's trial, over 1 s and with ids that collide, that took the p99 from 1,906 ms to 10.7. A wider margin for refuges gave 11.1 ms, but failed four stories of slow links and does nothing for a lost site.
 
-**What is left.** Heat is still booked to a shard's anchor, so a dead site looks coolest. A refuge is chosen whatever its load, and undoes what balance does.
+**What was left.** Heat was still booked to a shard's anchor, and a refuge was chosen whatever its load. [Both are fixed](../hot-objects-stay-apart.md).
 
 **Test.** `hot_spots::so_they_do_where_another_site_leads_their_shard`.

@@ -336,6 +336,8 @@ impl Node {
         self.step_own_runner(now, |runner| runner.catch_up(now));
         let mut outputs = OwnerOutputs::default();
         self.runners.shared.flush(&self.cx, &self.shards, &mut outputs);
+        let leader_of = |shard| self.router.likely_leader(&self.cx, &self.shards, shard);
+        self.runners.shared.review_heat(&self.cx, &self.shards, leader_of, &mut outputs);
         collect(outputs, &mut self.out);
         self.snapshots.flush(&mut self.cx, &mut self.out, &self.shards, &mut self.router);
         self.settle();

@@ -46,11 +46,13 @@ impl<T: Copy + Sub<Output = Duration>, S: Ord> Overrun<T, S> {
         wait
     }
 
+    pub fn is_behind(&self, now: T) -> bool {
+        self.since.is_some_and(|since| now - since >= BEHIND_AFTER)
+    }
+
     /// Whether to tell the sender of a call that has waited so long. A refused call has no `wait`.
     pub fn should_tell(&mut self, now: T, sender: S, wait: Option<Duration>) -> bool {
-        if self.since.is_none_or(|since| now - since < BEHIND_AFTER)
-            || wait.is_some_and(|wait| wait < LONG_WAIT)
-        {
+        if !self.is_behind(now) || wait.is_some_and(|wait| wait < LONG_WAIT) {
             return false;
         }
         if now - self.reminded >= REMIND_EVERY {

@@ -3,13 +3,14 @@
 use parking_lot::Mutex;
 use roost_raft::Shards;
 use roost_types::Context;
+use roost_types::ids::{NodeId, ShardId};
 use roost_types::time::Instant;
 
 use crate::dedup::LogAges;
 use crate::directory::Bulletins;
 use crate::messages::EffectTicket;
 use crate::migration::MigrationBudget;
-use crate::placement::{HotSpot, Load, LoadReport};
+use crate::placement::{HotSpot, Load, LoadReport, Worker};
 use crate::tasks::{EffectLoad, EffectPlaces};
 use crate::txn::OwnerOutputs;
 
@@ -24,7 +25,7 @@ pub struct NodeShared {
 
 impl NodeShared {
     pub fn count_runner(&self) {
-        self.budget.lock().runners += 1;
+        self.budget.lock().hot_spots.runners += 1;
     }
 
     pub fn limit_effects(&self, at_once: usize) {
@@ -55,7 +56,34 @@ impl NodeShared {
 
     pub fn on_hot_spots(&self, cx: &Context, spots: Vec<HotSpot>) {
         let known = &mut self.budget.lock().hot_spots;
-        spots.into_iter().for_each(|spot| _ = known.note(cx.now.instant, spot));
+        spots.into_iter().for_each(|spot| known.on_report(cx.now.instant, &cx.map, spot));
+    }
+
+    /// Tells placement who does each nearby shard's work, and the nodes nearby of this one's heat.
+    pub fn review_heat(
+        &self,
+        cx: &Context,
+        shards: &Shards,
+        leader_of: impl Fn(ShardId) -> NodeId,
+        out: &mut OwnerOutputs,
+    ) {
+        let (map, here, now) = (&cx.map, cx.site(), cx.now.instant);
+        let Some(mut budget) = self.budget.try_lock() else { return };
+        if !budget.hot_spots.is_review_due(now) {
+            return;
+        }
+        let is_wanted = !budget.hot_spots.is_empty() || budget.loads.is_any_busy(now);
+        let sites = || map.neighbourhood(here).filter(|&site| map.is_nearby(here, site));
+        let nearby = sites().flat_map(|site| &map.site(site).shards).copied();
+        let all = nearby.chain(shards.readable().filter(|&shard| shards.leads(shard)));
+        let worker = |shard| Worker { node: leader_of(shard), runner: shards.runner_of(shard) };
+        let spots =
+            budget.hot_spots.review(all.take_while(|_| is_wanted).map(|it| (it, worker(it))));
+        drop(budget);
+        if !spots.is_empty() {
+            let nodes = sites().flat_map(|site| &map.site(site).nodes).filter(|&&it| it != cx.me);
+            nodes.for_each(|&node| out.tell_hot_spots(node, spots.clone()));
+        }
     }
 
     pub fn on_load_report(&self, cx: &Context, report: LoadReport) {

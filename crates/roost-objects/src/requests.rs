@@ -462,7 +462,8 @@ impl Owner<'_> {
                 self.migrations().return_to_lane(object);
                 took = self.txn.cx.now.instant - serving.began;
             }
-            self.migrations().spread_if_hot(object, took);
+            let is_behind = self.state.overrun.is_behind(self.txn.cx.now.instant);
+            self.migrations().spread_if_hot(object, took, is_behind);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
             relist_resident(&mut self.txn, &self.node.bulletins, object, hints.origin);

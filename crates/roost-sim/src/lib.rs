@@ -139,6 +139,7 @@ pub struct Sim {
     slow_methods: BTreeMap<String, Duration>,
     blocked_methods: BTreeMap<NodeId, &'static str>,
     cpu_costs: Option<CpuCosts>,
+    handler_time: Duration,
     /// Of all nodes, since it was last taken.
     work: Work,
     reboots: Option<reboots::Reboots>,
@@ -280,6 +281,7 @@ impl Sim {
             slow_methods: BTreeMap::new(),
             blocked_methods: BTreeMap::new(),
             cpu_costs: None,
+            handler_time: Duration::ZERO,
             work: Work::default(),
             time_errors: Default::default(),
             standby: Default::default(),

@@ -37,6 +37,7 @@ pub struct ShardThread {
     idle_rounds: u32,
     /// In this round.
     parcels_taken: u64,
+    handlers_took: Duration,
 }
 
 /// What a thread asks of its runner next.
@@ -60,6 +61,7 @@ impl ShardThread {
             held_reports: None,
             idle_rounds: 0,
             parcels_taken: 0,
+            handlers_took: Duration::ZERO,
         }
     }
 
@@ -69,6 +71,12 @@ impl ShardThread {
 }
 
 impl Sim {
+    /// From now on each call holds its shard thread for this long, as a dear handler would. Unlike
+    /// [`CpuCosts`](crate::CpuCosts), which are charged as a round ends, the core sees that time pass.
+    pub fn charge_for_handlers(&mut self, each: Duration) {
+        self.handler_time = each;
+    }
+
     /// Stops the node's shard threads, as a read of a slow store would, until it is
     /// [revived](Self::revive). It still answers its peers.
     pub fn hold_up_shard_threads(&mut self, id: NodeId) {
@@ -164,7 +172,8 @@ impl Sim {
         let now = self.machines[id.0 as usize].clock.read(self.now);
         loop {
             self.call_runner(id, at, now);
-            if self.threads(id)[at].is_between_rounds() {
+            let (time, thread) = (self.now, &self.threads(id)[at]);
+            if thread.is_between_rounds() || thread.busy_until > time {
                 return;
             }
             if self.dice.chance(self.hazards.late_post / 4.0) {
@@ -185,12 +194,17 @@ impl Sim {
                 }
                 let most = self.cpu_costs.map_or(usize::MAX, |costs| costs.turns_in_slice());
                 let is_cut_short = self.dice.chance(self.hazards.held_batch);
-                Call::NextTurn { left: if is_cut_short { 1 } else { most.min(TURNS_PER_STEP) } }
+                let is_dear = !self.handler_time.is_zero();
+                Call::NextTurn {
+                    left: if is_cut_short || is_dear { 1 } else { most.min(TURNS_PER_STEP) },
+                }
             }
             Call::NextTurn { left: 0 } => Call::Flush,
             Call::NextTurn { mut left } => match runner.lock().next_turn(now) {
                 Some(turn) => {
                     thread.idle_rounds = 0;
+                    let (took, thread) = (self.handler_time, &mut self.threads(id)[at]);
+                    (thread.busy_until, thread.handlers_took) = (time + took, took);
                     let turn = self.run_turn(id, turn, &mut left).map(Box::new);
                     turn.map_or(Call::NextTurn { left }, |turn| Call::FinishTurn { turn, left })
                 }
@@ -235,7 +249,8 @@ impl Sim {
         self.work += work;
         let Some(costs) = self.cpu_costs else { return us(self.dice.u64(5..50)) };
         let took = costs.of_thread(&work);
-        self.process(id).expect("it is running").meter.count_round(at, took);
+        let handlers_took = std::mem::take(&mut self.threads(id)[at].handlers_took);
+        self.process(id).expect("it is running").meter.count_round(at, took + handlers_took);
         if let Some(hold_up) = HoldUp::of(took, Duration::ZERO) {
             self.deliver_after(took, id, Input::HeldUp(hold_up).into());
         }

@@ -4,13 +4,15 @@
 
 use crate::ids::{NodeId, ShardId};
 
-/// Both lists are empty unless a node nearby has lately been full.
+/// The lists are empty unless a node nearby has lately been full.
 #[derive(Clone, Debug, Default)]
 pub struct Spreading {
     /// The one shard that should go now, with each node that could take it.
     pub takers: Vec<(ShardId, NodeId)>,
     /// Shards, each with a node that it would fill again.
     pub barred: Vec<(ShardId, NodeId)>,
+    /// Nodes that are strained, or have only just given a shard away.
+    pub full: Vec<NodeId>,
     /// This node's machine is slow beside its neighbours', so all its shards should go.
     pub is_slow: bool,
 }
@@ -22,5 +24,10 @@ impl Spreading {
 
     pub fn has_room(&self, shard: ShardId, node: NodeId) -> bool {
         !self.barred.contains(&(shard, node))
+    }
+
+    /// Whether the node could lead the shard out of turn, and would not have to give it away again.
+    pub fn has_spare_room(&self, shard: ShardId, node: NodeId) -> bool {
+        self.has_room(shard, node) && !self.full.contains(&node)
     }
 }

@@ -128,8 +128,8 @@ impl Balance {
         let must_act = self.strained.is_some_and(|since| now - since >= patience);
         let takers = if must_act { self.takers() } else { Vec::new() };
         self.offered = takers.first().map(|&(shard, _)| shard);
-        cx.spreading =
-            Spreading { takers, barred: self.barred(), is_slow: self.lateness.is_slow() };
+        let (barred, full, is_slow) = (self.barred(), self.full(), self.lateness.is_slow());
+        cx.spreading = Spreading { takers, barred, full, is_slow };
         // Giving one shard away would cure neither a full door nor a limp, but neighbours must send it
         // no client, and say whether they can take its own.
         let is_door_full = self.door_full_at.is_some_and(|at| now - at < REPORT_LASTS);
@@ -201,13 +201,23 @@ impl Balance {
         barred.collect()
     }
 
-    /// Nothing is said while nobody nearby is strained or has shards away.
+    /// Unlike [`Self::barred`], it holds for a shard that has come since the last review.
+    fn full(&self) -> Vec<NodeId> {
+        let reports = self.neighbours.values().map(|it| it.0);
+        reports
+            .filter(|it| it.strain >= Strain::Slow || it.room == Some(0))
+            .map(|it| it.node)
+            .collect()
+    }
+
+    /// Nothing is said while nobody nearby is strained or has lately given a shard away.
     fn report(&self, cx: &Context, out: &mut Outbox, shards: &Shards, strain: Strain) {
         let (map, here, total) = (&cx.map, cx.site(), self.total());
         let anchored = map.site(here).shards.iter().filter(|&&it| map.shard(it).anchor == cx.me);
         let away = anchored.filter(|&&shard| !shards.leads(shard)).count();
-        // Each of them may return at the same moment.
-        let room = self.filled_by.filter(|_| away > 0).map(|(filling, at)| {
+        // Each of them may return at the same moment. So may one that had taken refuge here.
+        let away = away.max(1);
+        let room = self.filled_by.map(|(filling, at)| {
             let is_measured = cx.now.instant - at >= REPORT_LASTS && strain < Strain::Slow;
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });

@@ -229,6 +229,10 @@ impl Dispatcher {
         }
     }
 
+    pub fn last_leader(&self, cx: &Context, shard: ShardId) -> NodeId {
+        self.leaders.last_leader(cx, shard)
+    }
+
     pub fn leading_site(&self, cx: &Context, shards: &Shards, shard: ShardId) -> Option<SiteId> {
         if shards.leads(shard) {
             return Some(cx.site());

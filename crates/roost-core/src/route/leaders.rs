@@ -161,7 +161,7 @@ impl Leaders {
         questions
     }
 
-    fn last_leader(&self, cx: &Context, shard: ShardId) -> NodeId {
+    pub fn last_leader(&self, cx: &Context, shard: ShardId) -> NodeId {
         self.heard.get(&shard).copied().unwrap_or(cx.map.shard(shard).anchor)
     }
 

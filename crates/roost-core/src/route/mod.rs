@@ -115,6 +115,11 @@ impl Router {
         self.elsewhere.truncate(MOST_NAMED);
     }
 
+    pub fn likely_leader(&self, cx: &Context, shards: &Shards, shard: ShardId) -> NodeId {
+        let heard = || self.dispatcher.last_leader(cx, shard);
+        shards.leader_hint(shard).unwrap_or_else(heard)
+    }
+
     /// While this node limps, its nearest calm neighbours.
     pub fn elsewhere(&self) -> &[NodeId] {
         &self.elsewhere

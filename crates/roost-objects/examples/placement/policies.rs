@@ -107,14 +107,8 @@ impl Roost {
         let mut roost = Self::default();
         let Self { hysteresis, .. } = roost;
         for &(now, from) in requests {
-            let situation = Situation {
-                map,
-                site: HOME,
-                hysteresis,
-                hash: 0,
-                allows: &|_| false,
-                surcharge: &|_| 0.0,
-            };
+            let situation =
+                Situation { map, site: HOME, hysteresis, allows: &|_| false, surcharge: &|_| 0.0 };
             roost.demand.on_request(situation, from, true, now);
         }
         roost
@@ -133,7 +127,6 @@ impl Policy for Roost {
             map,
             site,
             hysteresis: self.hysteresis,
-            hash: 0,
             allows: &|_| true,
             surcharge: &|_| 0.0,
         };

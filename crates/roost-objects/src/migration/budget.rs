@@ -25,8 +25,6 @@ pub struct MigrationBudget {
     rebalance_at: Instant,
     pub loads: Loads,
     pub hot_spots: HotSpots,
-    /// How many of the node's shards can run at once, at most.
-    pub runners: usize,
     pub(super) ration: Ration,
     reservations: Allowance,
 }
@@ -46,9 +44,12 @@ impl MigrationBudget {
     }
 
     /// The same for a hot object, which cannot wait for the last move to be paid off: it only grows.
-    pub fn admits_hot(&mut self, now: Instant, key: &ObjectKey) -> bool {
-        !matches!(self.abort_reason(key), Some(AbortReason::TooCostly | AbortReason::Outrun))
-            && self.ration.admits_on_credit(now)
+    pub fn admits_hot(&mut self, now: Instant, key: &ObjectKey, is_rationed: bool) -> bool {
+        match self.abort_reason(key) {
+            Some(AbortReason::Outrun) => false,
+            Some(AbortReason::TooCostly) => !is_rationed,
+            _ => !is_rationed || self.ration.admits_on_credit(now),
+        }
     }
 
     pub fn admits_rebalance(&mut self, now: Instant) -> bool {

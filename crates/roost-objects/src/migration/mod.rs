@@ -1,6 +1,6 @@
 //! Moves an object to another shard while it serves.
 //!
-//! `birth`, `place` and `spread` decide where it goes. The source copies its rows ahead (`precopy`), the
+//! `birth`, `place` and `spread` decide where it goes, and `rest` how soon. The source copies its rows ahead (`precopy`), the
 //! target keeps them (`staging`), and one channel record then carries the object itself
 //! (`handoff`). No object goes to a shard that has not just been seen to commit (`newborns`), or
 //! whose time is another (`times`).
@@ -20,6 +20,7 @@ mod place;
 mod precopy;
 mod ration;
 mod reader;
+mod rest;
 mod spread;
 mod staging;
 mod times;

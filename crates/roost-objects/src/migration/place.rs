@@ -53,48 +53,46 @@ impl Migrations<'_, '_> {
         {
             return object.demand.note_bystander(origin);
         }
-        let map = &*self.txn.cx.map;
-        let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
-        let (here, instant) = (self.txn.site(), self.txn.cx.now.instant);
-        let allows = |site| self.suits(site, &object.key, &header.confined_to);
-        let turns = object.rate.per_second(instant);
-        let is_hot = object.demand.heat.is_hot();
-        let surcharge_at = |node| {
-            let budget = self.budget.lock();
-            let would_share = is_hot && budget.hot_spots.of_node(instant, map, node) > 0.0;
-            let surcharge = budget.loads.surcharge(instant, node, turns);
-            if would_share { surcharge.max(BUSY_MS) } else { surcharge }
+        let Object { key, demand, rate, .. } = object;
+        let (map, here, instant) = (&*self.txn.cx.map, self.txn.site(), self.txn.cx.now.instant);
+        let (turns, is_hot) = (rate.per_second(instant), demand.heat.is_hot(instant));
+        let shard_for = |site| self.shard_on_arrival(key, header, is_hot, site);
+        let would_overload =
+            |site| shard_for(site).is_some_and(|it| self.would_overload_again(key, it));
+        let allows =
+            |site| self.suits(site, key, &header.confined_to) && !(is_hot && would_overload(site));
+        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one.
+        let surcharge = |site| {
+            let nearby = map.is_nearby(here, site).then(|| shard_for(site)).flatten();
+            nearby.map_or(0.0, |shard| self.surcharge(shard, turns, is_hot))
         };
-        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one. A hot
-        // object goes on from its lane to whichever node of the site has room.
-        let neighbour_in = |site| {
-            let lane = map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site))?;
-            let siblings = map.site(site).nodes.iter().copied().filter(|&it| is_hot && it != lane);
-            let nodes = std::iter::once(lane).chain(siblings);
-            nodes.min_by(|&a, &b| surcharge_at(a).total_cmp(&surcharge_at(b)))
-        };
-        let surcharge = |site| neighbour_in(site).map_or(0.0, surcharge_at);
-        let (hysteresis, hash) = (header.hysteresis, object.key.stable_hash());
+        let hysteresis = header.hysteresis;
         let situation =
-            Situation { map, site: here, hysteresis, hash, allows: &allows, surcharge: &surcharge };
-        match object.demand.on_request(situation, origin, writes, now) {
-            Advice::Move(site, evidence) if self.may_move(object) => {
-                let shard = shard_for(site).expect("the site was allowed");
+            Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
+        match demand.on_request(situation, origin, writes, now) {
+            Advice::Move(site, evidence)
+                if self.may_move(object) && (evidence.follows || self.has_rested(object)) =>
+            {
+                let shard = self.shard_on_arrival(&object.key, header, is_hot, site);
+                let shard = shard.expect("the site was allowed");
+                if self.channels.is_stalled(shard) {
+                    return;
+                }
                 let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
-                let mut is_rationed = false;
-                if let Some(neighbour) = neighbour_in(site) {
-                    let is_for_users = evidence.is_for_users(surcharge(site));
-                    let mut budget = self.budget.lock();
+                let is_for_users = evidence.is_for_users(self.surcharge(shard, turns, is_hot));
+                let (mut budget, mut is_rationed) = (self.budget.lock(), false);
+                if map.is_nearby(here, site) {
                     is_rationed = !is_for_users && budget.loads.is_any_busy(instant);
                     if is_rationed && !budget.admits_rationed(instant, &object.key) {
                         return;
                     }
+                    let neighbour = budget.hot_spots.leader(map, shard);
                     budget.loads.book(instant, neighbour, turns);
                 }
+                budget.hot_spots.book(instant, object.key.stable_hash(), shard);
+                drop(budget);
                 let may_go = self.may_go_uninvited(shard, origin, delivery);
-                if !(self.channels.is_stalled(shard)
-                    || may_go && self.depart_if_small(object, &destination))
-                {
+                if !(may_go && self.depart_if_small(object, &destination)) {
                     self.begin_transfer(object, destination).is_rationed = is_rationed;
                 }
             }
@@ -109,6 +107,18 @@ impl Migrations<'_, '_> {
         }
     }
 
+    /// What load would add to each request of an object in a shard nearby, in milliseconds.
+    fn surcharge(&self, shard: ShardId, turns_per_second: u32, is_hot: bool) -> f32 {
+        let (cx, budget) = (&self.txn.cx, self.budget.lock());
+        // The shards of a site that is down are led by its neighbours, and so perhaps by this node.
+        let surcharge = match budget.hot_spots.leader(&cx.map, shard) {
+            leader if leader == cx.me => 0.0,
+            leader => budget.loads.surcharge(cx.now.instant, leader, turns_per_second),
+        };
+        let would_share = is_hot && budget.hot_spots.has_hot_leader(&cx.map, shard);
+        if would_share { surcharge.max(BUSY_MS) } else { surcharge }
+    }
+
     /// Whether demand or load may take the object to the site. A shard whose links to its members are
     /// slow would only pass the lead on.
     pub(super) fn suits(&self, site: SiteId, key: &ObjectKey, confined_to: &[SiteId]) -> bool {
@@ -118,9 +128,10 @@ impl Migrations<'_, '_> {
             && !cx.map.site(site).nearest.iter().take(MEMBERS - 1).any(is_slow)
     }
 
-    /// By what is known of the shard, and what a request from `origin` shows.
+    /// By what is known of the shard, and what a request from `origin` shows of the object's first shard there.
     fn may_go_uninvited(&mut self, shard: ShardId, origin: SiteId, delivery: &Delivery) -> bool {
-        self.is_seen_to_commit(shard, delivery.site_commits.then_some(origin))
+        let is_home = self.txn.cx.map.home_shard(origin, &delivery.request.object) == Some(shard);
+        self.is_seen_to_commit(shard, (delivery.site_commits && is_home).then_some(origin))
             && self.is_known_to_share_time(
                 shard,
                 site_on_time(Some(origin), delivery, self.txn.cx.now.wall),
@@ -156,7 +167,10 @@ impl Migrations<'_, '_> {
             };
             let anchor = map.shard(self.txn.shard).anchor;
             // This runs for each call, and most sites have one node.
-            if !self.txn.is_wide() && map.site(site).nodes == [anchor] {
+            let is_only_lane = map.site(site).nodes == [anchor];
+            // Its heat decides where in the site a hot object is.
+            let is_hot_here = || object.demand.heat.is_hot(now.instant) && site == self.txn.site();
+            if !self.txn.is_wide() && (is_only_lane || is_hot_here()) {
                 return;
             }
             shard_in(map, site, &object.key, &object.header.confined_to)
@@ -167,8 +181,8 @@ impl Migrations<'_, '_> {
         };
         object.demand.keeps_off_lane =
             map.shard_site(home) == self.txn.site() && self.has_left_lane_for_heat(object);
-        if !object.demand.keeps_off_lane && self.may_move(object) && !self.channels.is_stalled(home)
-        {
+        let may_go = self.may_move(object) && !self.channels.is_stalled(home);
+        if !object.demand.keeps_off_lane && may_go && self.has_rested(object) {
             self.begin_transfer(
                 object,
                 Destination::new(home, MoveReason::Rebalance, &object.header),

@@ -9,12 +9,13 @@
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 //!
 //! A node's `load` is part of the cost, so objects keep off a neighbour that is filling, and leave
-//! their own node when it is. Their `heat` keeps the hottest apart, within a site or a metro.
+//! their own node when it is. Their `heat` keeps the hottest on threads of their own.
 
 mod challenge;
 mod cost;
 mod effort;
 mod heat;
+mod hot_spots;
 mod hysteresis;
 mod load;
 mod settling;
@@ -22,7 +23,7 @@ mod tally;
 
 use std::time::Duration;
 
-use roost_types::cluster::{ClusterMap, MEMBERS};
+use roost_types::cluster::ClusterMap;
 use roost_types::ids::SiteId;
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,7 @@ use challenge::Challenge;
 pub use cost::write_time;
 pub use effort::{Effort, Efforts, Load, Stalls};
 use heat::HeatMeter;
-pub use heat::{HotSpot, HotSpots};
+pub use hot_spots::{HOT, HeatStatus, HotSpot, HotSpots, Worker};
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
 pub use load::{BUSY_MS, LoadReport, Loads};
@@ -54,18 +55,12 @@ const SCATTERED: f32 = 0.35;
 /// No move is worth making for less than this for each request.
 const MIN_SAVING_MS: f32 = 0.25;
 
-/// What a node of its own is worth to each request of a hot object. It is less than
-/// [`BUSY_MS`], so the object is not drawn back.
-const ROOM_MS: f32 = 1.0;
-
 /// What the policy needs to know of an object, besides its demand.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
     pub map: &'a ClusterMap,
     pub site: SiteId,
     pub hysteresis: Hysteresis,
-    /// Of its id. Objects with the same users choose differently by it.
-    pub hash: u64,
     /// Whether the object may go to a site.
     pub allows: &'a dyn Fn(SiteId) -> bool,
     /// What load would add to each request in another site, in milliseconds. See [`Loads`].
@@ -189,15 +184,14 @@ impl Demand {
         self.challenge.as_ref().is_some_and(|challenge| challenge.has_convinced())
     }
 
-    /// The other sites of its metro that would serve its users about as well, best first.
-    pub fn sites_as_good(&self, situation: Situation<'_>, now: Timestamp) -> Vec<SiteId> {
+    /// The other sites of its metro, the best for its users first.
+    pub fn other_sites(&self, situation: Situation<'_>, now: Timestamp) -> Vec<SiteId> {
         let Situation { map, site, hysteresis, allows, .. } = situation;
         let metro =
             map.site(site).nearest.iter().copied().take_while(|&it| map.share_a_metro(site, it));
         let free = metro.filter(|&it| hysteresis.may_move(now) && allows(it));
         let mut sites =
             Vec::from_iter(free.map(|it| (self.history.saving(situation, it).mean, it)));
-        sites.retain(|&(saving, _)| saving >= -ROOM_MS);
         sites.sort_by(|a, b| b.0.total_cmp(&a.0));
         sites.into_iter().map(|(_, site)| site).collect()
     }
@@ -247,7 +241,7 @@ impl Demand {
     }
 
     fn follow(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
-        let Situation { map, allows, hash, .. } = situation;
+        let Situation { map, allows, .. } = situation;
         let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
@@ -258,13 +252,8 @@ impl Demand {
             return None;
         }
         let saving = |rival| tally.saving(situation, rival).mean;
-        // A sale's objects are rushed together, and none hears of the others until it has arrived.
-        let choices = if challenge.is_rush() { MEMBERS } else { 1 };
-        let mut rivals =
-            Vec::from_iter(tally.candidates(situation).filter(|&it| allows(it)).take(choices));
-        let least = rivals.first().map_or(0.0, |&best| saving(best) - ROOM_MS);
-        rivals.retain(|&rival| saving(rival) >= least.max(MIN_SAVING_MS));
-        let Some(rival) = (hash as usize).checked_rem(rivals.len()).map(|it| rivals[it]) else {
+        let best = tally.candidates(situation).find(|&it| allows(it));
+        let Some(rival) = best.filter(|&it| saving(it) >= MIN_SAVING_MS) else {
             self.challenge = None;
             return Some(Advice::Stay);
         };

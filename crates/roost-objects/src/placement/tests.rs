@@ -16,14 +16,8 @@ fn world() -> ClusterMap {
 fn writes_to_move(mut demand: Demand, hysteresis: Hysteresis, from: &str) -> Option<u64> {
     let map = &world();
     let from = map.site_named(from).unwrap();
-    let situation = Situation {
-        map,
-        site: SiteId(0),
-        hysteresis,
-        hash: 0,
-        allows: &|_| true,
-        surcharge: &|_| 0.0,
-    };
+    let situation =
+        Situation { map, site: SiteId(0), hysteresis, allows: &|_| true, surcharge: &|_| 0.0 };
     (1..100).find(|second| {
         let now = NOW + Duration::from_secs(*second);
         matches!(demand.on_request(situation, from, true, now), Advice::Move(..))
@@ -66,7 +60,6 @@ fn an_object_goes_to_the_next_metro_for_its_slowest_callers_though_all_nodes_are
         map,
         site: site("ams2"),
         hysteresis: Hysteresis::default(),
-        hash: 0,
         allows: &|_| true,
         surcharge: &|_| BUSY_MS,
     };

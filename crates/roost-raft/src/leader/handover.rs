@@ -115,9 +115,11 @@ impl Handover {
             near.or_else(next_eligible).filter(|_| backoff.allows_urgent(now))
         } else if let Some(&taker) = order.iter().find(|it| should_take(it) && is_eligible(it)) {
             backoff.allows_urgent(now).then_some(taker)
-        } else if let Some(best) =
-            siting.best_placed(cx, order.iter().filter(|&it| *it == cx.me || is_eligible(it)))
-        {
+        } else if let Some(best) = siting.best_placed(
+            cx,
+            order.iter().filter(|&it| *it == cx.me || is_eligible(it)),
+            |node| cx.spreading.has_spare_room(member.state.shard, node),
+        ) {
             Some(best)
                 .filter(|best| is_eligible(best) && has_room(best) && backoff.allows_urgent(now))
         } else {

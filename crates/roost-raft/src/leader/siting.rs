@@ -4,6 +4,7 @@
 //! member may be within reach of them all. Handing it the lead copies nothing. Members are ranked by
 //! the share of the shard's requests that would be late, by the [distances](roost_types::cluster::Distances)
 //! that they all know, so the new leader sees as well as the old one why it should stay.
+//! A member that has no room is passed over, since it would only give the shard away again.
 
 use std::time::Duration;
 
@@ -55,13 +56,16 @@ impl Siting {
         &mut self,
         cx: &Context,
         eligible: impl Iterator<Item = &'a NodeId>,
+        has_room: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let sited = |&node| Some((node, roster::site(&cx.map, node)?));
         let (nodes, sites): (SmallVec<[_; MEMBERS]>, SmallVec<[_; MEMBERS]>) =
             eligible.filter_map(sited).unzip();
-        let best = self.best_site(cx, &sites)?;
-        let position = sites.iter().position(|&site| site == best);
-        Some(position.filter(|_| best != cx.site()).map_or(cx.me, |it| nodes[it]))
+        let node_in = |site| {
+            let position = sites.iter().position(|&it| it == site);
+            position.filter(|_| site != cx.site()).map_or(cx.me, |it| nodes[it])
+        };
+        self.best_site(cx, &sites, |site| has_room(node_in(site))).map(node_in)
     }
 
     /// Returns whether it is time to ask who is [best placed](Self::best_placed), ahead of the next heartbeat.
@@ -85,7 +89,12 @@ impl Siting {
 
     /// Of the `members` that can commit, in the order of succession, the one that should lead if
     /// slow links harm the first, or have done so until now. It may be this node's own site.
-    fn best_site(&mut self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
+    fn best_site(
+        &mut self,
+        cx: &Context,
+        members: &[SiteId],
+        has_room: impl Fn(SiteId) -> bool,
+    ) -> Option<SiteId> {
         let (&home, here) = (members.first()?, cx.site());
         // A queue that is still draining looks like slow links, and an election would add to it.
         if cx.must_spare_network() || members.len() < QUORUM {
@@ -113,8 +122,9 @@ impl Siting {
         }
         let late = |leader| self.late_share(leader, members, measured);
         let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
-        let trusted = members.iter().filter(|&&it| it == here || !cx.distances.doubts(&cx.map, it));
-        let costs = trusted.map(|&site| (cost(site), site));
+        let may_take = |site| has_room(site) && !cx.distances.doubts(&cx.map, site);
+        let costs =
+            members.iter().filter(|&&it| it == here || may_take(it)).map(|&it| (cost(it), it));
         costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
     }
 

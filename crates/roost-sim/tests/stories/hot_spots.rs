@@ -105,22 +105,17 @@ fn a_hot_object_comes_to_its_users_site_if_any_node_there_has_room() {
     let mut sale = Sale::born_in(&["nyc1", "nyc3"], 2, 0);
     let costs = CpuCosts { read: us(35), write: us(35), ..CpuCosts::MEASURED.scaled(0.02) };
     sale.sim.charge_for_cpu(costs);
-    assert_eq!(sale.call(ms(2500), HOT_RATE), 2);
+    assert_eq!(sale.call(ms(2500), HOT_RATE), 1);
     assert_eq!(sale.spread(), (2, 2));
 }
 
 #[test]
-fn a_crowded_node_gives_hot_objects_to_sites_that_serve_their_users_as_well_and_none_comes_back() {
+fn hot_objects_that_have_a_thread_each_stay_in_their_site_though_others_would_serve_as_well() {
     let mut sale = Sale::new(3, 1, 3);
     sale.gateways = sale.sim.nodes().collect();
-    sale.call(ms(500), 2 * HOT_RATE);
-    let nodes = |sale: &Sale| {
-        BTreeSet::from_iter(sale.objects.iter().map(|it| sale.sim.owner(&it.key).unwrap())).len()
-    };
-    assert_eq!(nodes(&sale), 3);
-    sale.call(secs(1), HOT_RATE);
-    assert_eq!(nodes(&sale), 3);
-    assert_eq!(sale.call(ms(500), HOT_RATE), 0);
+    assert_eq!(sale.call(ms(500), 2 * HOT_RATE), 2);
+    assert_eq!(sale.spread(), (3, 1));
+    assert_eq!(sale.call(ms(1500), HOT_RATE), 0);
 }
 
 #[test]

@@ -44,6 +44,7 @@ mod holds;
 mod hot_objects;
 mod hot_sessions;
 mod hot_spots;
+mod hot_threads;
 mod inherited_mail;
 mod interruptions;
 mod joins;

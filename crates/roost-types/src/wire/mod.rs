@@ -118,7 +118,7 @@ pub enum Message {
     SnapshotUnder(DeployNumber, SnapshotMessage),
     /// From wire version 6 on.
     Broadcast(Box<broadcast::Broadcast>),
-    /// To the other nodes of the sender's site, while it has any. From wire version 8 on.
+    /// Those of the shards that the sender leads, to the nodes nearby. From wire version 8 on.
     HotSpots(Vec<HotSpot>),
     /// From wire version 8 on.
     Lateness(LatenessReport),
@@ -176,7 +176,7 @@ pub struct LoadReport {
     pub wait: Duration,
 }
 
-/// An object whose calls take a large share of a thread.
+/// An object whose calls take a marked share of a thread.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HotSpot {
     /// Its key's hash.

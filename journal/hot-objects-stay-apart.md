@@ -1,0 +1,24 @@
+# Hot objects move apart once, and stay apart
+
+## The problem
+
+[Parting hot objects](hot-objects-apart.md) was meant to end by itself, since each move evens things out. Model testers showed five ways in which it did not:
+[a bounce](bugs/hot-objects-bounce.md), [noise](bugs/equal-hot-objects-never-settle.md), [a dead site](bugs/hot-objects-pile-up-in-a-dead-site.md), [a reunion](bugs/parted-objects-meet-again.md) and [refuges](bugs/refuges-undo-balance.md).
+No story had seen them. The simulator's handlers took no time that the core could see, so an object needed 16,000 calls a second to be hot, and no story ran for long.
+
+## The rules now
+
+| | |
+|---|---|
+| Heat | Smoothed over a second, and counted against the shard's leader and its runner. Any object with over 1.6% of a thread counts, and one with 10% may move |
+| Within a site | A move evens out a node's threads, or two nodes. It never goes to a hotter thread |
+| Overload | A thread that is behind for most of a second gives an object to any clearly cooler one, with no ration. If the site has none, the next best site of the metro takes it. It comes back only to a thread with no hot object |
+| Rest | 0.1 s after any move, doubled by each move of the last two minutes that neither followed users nor obeyed an order |
+
+Deleted: sending objects to other sites from a node's heat of 0.35, the 1 ms that this might cost, and a rush's choice of site by its id. [None had a measured gain](rough-at-full-size.md#the-changes).
+
+## Options that were not taken
+
+- **No moves to other sites at all.** A site with one node has four shards, so a fifth full thread's work would be refused for good, beside idle neighbours. The sign is the one that closes gateways' windows, and not heat, since heat cannot pass 1 and underrates cheap calls.
+- **No settling for 30 s after a move for heat.** A sale is parted after 0.1 s and settles after 1.2 s, so one that was born in the wrong metro would stay there for its whole opening.
+- **Counting rest in the object's header.** Its one count also slows following, and its encoding is fixed. The list of past moves already has the times and reasons.
