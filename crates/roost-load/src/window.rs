@@ -36,6 +36,10 @@ impl<T: Copy + Sub<Output = Duration>> Window<T> {
         Self { size, reviews: 0, answers: 0, latency, queued, counted: now, round_trip }
     }
 
+    pub fn size(&self) -> u32 {
+        self.size as u32
+    }
+
     pub fn has_room(&self, in_flight: u32) -> bool {
         f64::from(in_flight + 1) <= self.size
     }

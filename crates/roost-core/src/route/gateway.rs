@@ -112,6 +112,9 @@ impl Gateway {
         if is_full {
             return self.shed(cx, out, pending);
         }
+        if pending.deadline <= cx.now.instant {
+            return self.fail(out, pending, Problem::Unavailable);
+        }
         self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
         self.send(cx, out, shards, dispatcher, self.last_id, pending);
     }
@@ -246,7 +249,11 @@ impl Gateway {
             }
         }
         for id in self.windows.shed(now, self.bytes - self.large.bytes() > MAX_BYTES / 2) {
-            self.requests.take(id).into_iter().for_each(|pending| self.shed(cx, out, pending));
+            let Some(mut pending) = self.requests.take(id) else { continue };
+            match now < pending.deadline && self.windows.lets_pass(&mut pending) {
+                true => self.send(cx, out, shards, dispatcher, id, pending),
+                false => self.shed(cx, out, pending),
+            }
         }
         while let Some((id, is_passing)) = self.windows.release() {
             let Some(mut pending) = self.requests.take(id) else { continue };

@@ -27,6 +27,7 @@ mod lateness;
 mod leaders;
 mod locations;
 mod pending;
+mod places;
 mod rechecks;
 mod request_table;
 mod windows;

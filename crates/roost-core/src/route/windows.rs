@@ -15,11 +15,12 @@ use roost_types::Context;
 use roost_types::cluster::MEMBERS;
 use roost_types::collections::Map;
 use roost_types::ids::ShardId;
-use roost_types::request::{Operation, Rank};
+use roost_types::request::Operation;
 use roost_types::time::Instant;
 
 use super::held::HeldCalls;
 use super::pending::PendingRequest;
+use super::places::Places;
 
 /// A window is lifted by a verdict that comes this long after the shard last said that it was behind.
 /// That is sooner than a shedder acts, so saying it once gets nothing refused.
@@ -29,10 +30,6 @@ const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
 /// Unless no more calls than this have been held since it spoke. They are no flood, and most likely wait
 /// behind a slow or a lost one in a small window.
 const FEW_HELD: u32 = 32;
-/// Calls that pass the held ones may take one of so many places.
-const PLACES_PER_PASSING_CALL: u32 = 4;
-/// Those of a high priority may always have so many. Among hundreds of gateways a window may have one.
-const PLACES_FOR_HIGH_CALLS: u32 = 4;
 const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
 /// Calls that waited for a leader are a burst that takes seconds to work off. For this long after, a
 /// held call may wait longer.
@@ -47,19 +44,11 @@ const WORK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Windows {
-    /// By shard.
-    places: Vec<Places>,
+    places: Places,
     /// Empty while every shard is calm.
     limits: BTreeMap<ShardId, Limit>,
     /// When a call last waited for each shard to have a leader.
     leaderless: Map<ShardId, Instant>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Places {
-    in_flight: u32,
-    /// Those of them that passed a full window, or were resumed.
-    passing: u32,
 }
 
 struct Limit {
@@ -87,7 +76,7 @@ enum Grant {
 
 impl Windows {
     pub fn on_behind(&mut self, now: Instant, shard: ShardId, wait: Option<Duration>) {
-        let in_flight = places(&self.places, shard).in_flight;
+        let in_flight = self.places.in_flight(shard);
         let limit = self.limits.entry(shard).or_insert_with(|| Limit::new(now));
         if !matches!(limit.grant, Grant::Window(_)) {
             limit.grant = Grant::Window(Window::new(now, in_flight));
@@ -123,8 +112,7 @@ impl Windows {
         self.limits.get(&shard).is_some_and(|it| matches!(it.grant, Grant::Window(_)))
     }
 
-    /// Whether a new call may be sent. One whose object has no held calls of its rank or above may pass
-    /// a full window, so that a hot neighbour, which takes each place as it comes free, does not delay it.
+    /// Whether a new call may be sent.
     ///
     /// One that waited for a leader may have a place already. It keeps that, unless its shard is another now.
     pub fn admits(&mut self, pending: &mut PendingRequest) -> bool {
@@ -135,13 +123,20 @@ impl Windows {
         self.leave(pending);
         let Some(limit) = self.limits.get(&pending.shard) else { return true };
         let Grant::Window(window) = &limit.grant else { return limit.held.is_empty() };
-        let Places { in_flight, passing } = places(&self.places, pending.shard);
-        if !limit.has_calls() && window.has_room(in_flight) {
-            return true;
-        }
-        let has_room = window.has_room((passing + 1) * PLACES_PER_PASSING_CALL - 1)
-            || passing < PLACES_FOR_HIGH_CALLS && pending.request.rank >= Rank::High;
-        pending.is_passing = has_room && !limit.held.has_any_ahead_of(&pending.request);
+        !limit.has_calls() && window.has_room(self.places.in_flight(pending.shard))
+            || self.lets_pass(pending)
+    }
+
+    /// A call whose object has no held calls of its rank or above may pass a full window, so that a hot
+    /// neighbour, which takes each place as it comes free, does not delay it or get it refused.
+    pub fn lets_pass(&self, pending: &mut PendingRequest) -> bool {
+        let Some(Limit { grant: Grant::Window(window), held, .. }) =
+            self.limits.get(&pending.shard)
+        else {
+            return false;
+        };
+        pending.is_passing = self.places.lets_pass(pending.shard, window.size(), &pending.request)
+            && !held.has_any_ahead_of(&pending.request);
         pending.is_passing
     }
 
@@ -182,19 +177,12 @@ impl Windows {
         }
         self.leave(pending);
         pending.in_flight = Some((pending.shard, now));
-        let index = pending.shard.0 as usize;
-        if self.places.len() <= index {
-            self.places.resize(index + 1, Places::default());
-        }
-        self.places[index].in_flight += 1;
-        self.places[index].passing += u32::from(pending.is_passing);
+        self.places.take(pending.shard, &pending.request, pending.is_passing);
     }
 
     pub fn leave(&mut self, pending: &mut PendingRequest) {
         let Some((shard, _)) = pending.in_flight.take() else { return };
-        let places = &mut self.places[shard.0 as usize];
-        places.in_flight -= 1;
-        places.passing -= u32::from(std::mem::take(&mut pending.is_passing));
+        self.places.give_back(shard, &pending.request, std::mem::take(&mut pending.is_passing));
     }
 
     /// If the verdict is an answer, `queued` is how long the call waited at its owner.
@@ -206,7 +194,7 @@ impl Windows {
             let unseen = limit.unseen.filter(|&(_, at)| now - at < UNSEEN_WAIT_LASTS);
             window.on_answer(now - sent, queued + unseen.unwrap_or_default().0);
         }
-        window.review(now, places(&self.places, shard).in_flight);
+        window.review(now, self.places.in_flight(shard));
         if now - limit.told >= LIFTED_AFTER {
             limit.grant = Grant::Lifted;
         }
@@ -215,14 +203,15 @@ impl Windows {
     /// A call that may be sent now, unless it has ended, and whether it then counts as passing.
     pub fn release(&mut self) -> Option<(u64, bool)> {
         self.limits.iter_mut().find_map(|(&shard, limit)| {
-            let (resumed_go, held_go) = limit.room(places(&self.places, shard));
+            let (resumed_go, held_go) = limit.room(&self.places, shard);
             let is_passing = matches!(limit.grant, Grant::Starting(_));
             let resumed = limit.resumed.pop_front_if(|_| resumed_go).map(|id| (id, is_passing));
             resumed.or_else(|| Some((held_go.then(|| limit.held.pop())??, false)))
         })
     }
 
-    /// The held calls that are to be refused. If `is_short_of_memory`, a burst is not waited out.
+    /// The held calls that are to be refused, unless they [can pass](Self::lets_pass) by now. If
+    /// `is_short_of_memory`, a burst is not waited out.
     pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<u64> {
         let mut late = Vec::new();
         self.limits.retain(|shard, limit| {
@@ -252,7 +241,7 @@ impl Windows {
     pub fn wake_at(&self) -> Option<Instant> {
         let holding = self.limits.iter().filter(|(_, limit)| limit.has_calls());
         let due = holding.map(|(&shard, limit)| {
-            let (resumed_go, held_go) = limit.room(places(&self.places, shard));
+            let (resumed_go, held_go) = limit.room(&self.places, shard);
             let is_ready =
                 resumed_go && !limit.resumed.is_empty() || held_go && !limit.held.is_empty();
             if is_ready { Instant::default() } else { limit.shed_at }
@@ -262,10 +251,9 @@ impl Windows {
 
     /// `requests` are all of the gateway's. Returns those that wait here, and some that have ended.
     pub fn validate<'a>(&self, requests: impl Iterator<Item = &'a PendingRequest>) -> Vec<u64> {
-        let mut expected = vec![Places::default(); self.places.len()];
+        let mut expected = self.places.emptied();
         for (pending, (shard, _)) in requests.filter_map(|it| Some((it, it.in_flight?))) {
-            expected[shard.0 as usize].in_flight += 1;
-            expected[shard.0 as usize].passing += u32::from(pending.is_passing);
+            expected.take(shard, &pending.request, pending.is_passing);
         }
         assert!(expected == self.places, "a call that has ended holds a place in its window");
         let limits = self.limits.values();
@@ -293,9 +281,10 @@ impl Limit {
     }
 
     /// Whether there is room for a resumed call, and for a held one.
-    fn room(&self, Places { in_flight, passing }: Places) -> (bool, bool) {
+    fn room(&self, places: &Places, shard: ShardId) -> (bool, bool) {
+        let in_flight = places.in_flight(shard);
         match &self.grant {
-            Grant::Starting(places) => (passing < *places, true),
+            Grant::Starting(most) => (places.passing(shard) < *most, true),
             Grant::Window(window) => (window.has_room(in_flight), window.has_room(in_flight)),
             Grant::Lifted => (true, true),
         }
@@ -305,10 +294,6 @@ impl Limit {
 /// A placement order waits for a move and not for its shard's thread, so it could hold a place for minutes.
 fn needs_place(pending: &PendingRequest) -> bool {
     !matches!(pending.request.operation, Operation::Place(_))
-}
-
-fn places(all: &[Places], shard: ShardId) -> Places {
-    all.get(shard.0 as usize).copied().unwrap_or_default()
 }
 
 /// With two members lost, a commit waits for the furthest.

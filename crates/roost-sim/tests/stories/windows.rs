@@ -8,25 +8,32 @@ use fastrand::Rng;
 use roost_core::cluster::{Slot, Topology};
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::ClientId;
-use roost_core::request::{Operation, Problem};
+use roost_core::request::{Operation, Problem, Rank, Request};
 use roost_sdk::runtime::Call;
 use roost_sim::{
-    CpuCosts, Seed, Sim, first_sites, metros, ms, object_key, plain_request, secs, us,
+    CpuCosts, Seed, Sim, diarist_key, first_sites, metros, ms, object_key, plain_request, secs, us,
 };
 use serde_json::json;
 
 use crate::known_bugs::setup::put_off_checkpoints;
-use crate::raw::{answer, pinned, write, write_request};
+use crate::raw::{answer, pinned, place, write, write_request};
 
 /// Only writes cost much, so the owner is full at a little under 4,000 a second and no gateway is.
 const WRITE: Duration = us(250);
 const CAPACITY: u32 = 4000;
 
 /// Clients that never hold back.
+#[derive(Clone)]
 struct Stream {
     objects: Vec<ObjectKey>,
     gateways: Vec<NodeId>,
     rate: u32,
+    rank: Rank,
+    call: fn(&ObjectKey, u32) -> Request,
+}
+
+fn put(register: &ObjectKey, value: u32) -> Request {
+    write_request(register, "put", json!({"value": value}))
 }
 
 /// What became of a stream's calls.
@@ -86,7 +93,7 @@ impl Bed {
             let pin = plain_request(object, Operation::Place(pinned(true)));
             answer(sim, sim.node(site), pin).result.unwrap();
         }
-        Stream { objects, gateways: sim.others(&[self.owner]), rate }
+        Stream { objects, gateways: sim.others(&[self.owner]), rate, rank: Rank::New, call: put }
     }
 
     /// Returns the number of each stream's tally.
@@ -100,7 +107,7 @@ impl Bed {
                 for _ in stream.rate * tick / 1000..stream.rate * (tick + 1) / 1000 {
                     let object = self.random.choice(&stream.objects).unwrap();
                     let gateway = *self.random.choice(&stream.gateways).unwrap();
-                    let request = write_request(object, "put", json!({"value": tick}));
+                    let request = Request { rank: stream.rank, ..(stream.call)(object, tick) };
                     let client = self.sim.begin_request(gateway, request);
                     self.open.insert(client, (tally, self.sim.now()));
                 }
@@ -245,6 +252,42 @@ fn so_it_does_when_small_checkpoints_let_the_store_set_the_capacity() {
     }
 }
 
+/// So many objects of one shard have a crowd and some payers, and then four seconds of timers to work off.
+fn neighbours_of_crowded_objects_with_timers(count: usize) -> Tally {
+    let mut bed = Bed::new(&metros(&[5]));
+    let (neighbours, sim) = (bed.narrow_stream(12, 100), &mut bed.sim);
+    let (map, owner) = (sim.map(), bed.owner);
+    let shard = map.registrar(Slot::of(&neighbours.objects[0]));
+    let halls = (0..).map(|nth| diarist_key(&format!("{nth}@nyc1")));
+    let halls = Vec::from_iter(halls.filter(|it| map.registrar(Slot::of(it)) == shard).take(count));
+    let due = sim.now() + secs(30);
+    for hall in &halls {
+        for token in 0..400 {
+            let args = json!({"token": token, "after_ms": (due - sim.now()).as_millis()});
+            write(sim, owner, hall, "charge_after", args);
+        }
+        place(sim, hall, pinned(true));
+    }
+    sim.slow_down("charge", ms(10));
+    sim.run_for(due - secs(1) - sim.now());
+
+    let call = |hall: &ObjectKey, _| write_request(hall, "chime", json!({"times": 1}));
+    let crowd = Stream { objects: halls, rate: 4 * CAPACITY, call, ..neighbours.clone() };
+    let payers = Stream { rate: 100, rank: Rank::High, ..crowd.clone() };
+    bed.run(secs(1), [&crowd, &payers, &neighbours]);
+    let [crowd, _, neighbours] =
+        bed.run(secs(4), [&crowd, &payers, &neighbours]).map(|it| bed.tally(it));
+    assert!(crowd.slowest > secs(1) && crowd.refused > crowd.answered, "{crowd:?}");
+    neighbours
+}
+
+#[test]
+fn so_it_does_while_its_calls_are_stuck_behind_its_timers_and_so_do_two_such() {
+    for tally in [1, 2].map(neighbours_of_crowded_objects_with_timers) {
+        assert!(tally.answered == 400, "{tally:?}");
+    }
+}
+
 #[test]
 fn a_nearly_full_node_refuses_nothing_through_pauses_and_slow_links() {
     let mut bed = Bed::new(&first_sites(30));
@@ -345,13 +388,13 @@ fn slow_handlers_close_no_window_on_other_objects() {
 }
 
 /// The returned gateway had one call in flight when it was told that the shard is behind, so its window has
-/// one place. The flood has just ended, and both objects are in that shard.
+/// one place, and four for calls that pass. The flood has just ended, and all the objects are in that shard.
 fn a_window_of_one() -> (Sim, NodeId, Vec<ObjectKey>) {
     let mut bed = Bed::new(&metros(&[5, 5]));
-    let (mut flood, others) = (bed.narrow_stream(1, 3 * CAPACITY), bed.narrow_stream(2, 0).objects);
+    let (mut flood, others) = (bed.narrow_stream(1, 3 * CAPACITY), bed.narrow_stream(6, 0).objects);
     flood.gateways.truncate(4);
     let quiet = flood.gateways.pop().unwrap();
-    let one_call = Stream { objects: flood.objects.clone(), gateways: vec![quiet], rate: 1000 };
+    let one_call = Stream { gateways: vec![quiet], rate: 1000, ..flood.clone() };
     bed.run(secs(1), [&flood]);
     let [_, told] = bed.run(ms(1), [&flood, &one_call]);
     assert!(bed.tally(told).slowest > ms(25));
@@ -359,12 +402,14 @@ fn a_window_of_one() -> (Sim, NodeId, Vec<ObjectKey>) {
 }
 
 #[test]
-fn a_slow_call_that_fills_a_small_window_gets_no_other_refused() {
+fn slow_calls_that_fill_a_small_window_get_no_other_refused() {
     let (ref mut sim, quiet, others) = a_window_of_one();
     sim.slow_down("get", secs(1));
-    let get = Operation::Read(Call { method: "get".to_owned(), args: "{}".into() });
-    sim.begin_request(quiet, plain_request(&others[0], get));
-    write(sim, quiet, &others[1], "put", json!({"value": 1}));
+    for object in &others[..5] {
+        let get = Operation::Read(Call { method: "get".to_owned(), args: "{}".into() });
+        sim.begin_request(quiet, plain_request(object, get));
+    }
+    write(sim, quiet, &others[5], "put", json!({"value": 1}));
     assert_eq!(sim.core(quiet).unwrap().context().counters.held, 1);
 }
 
@@ -373,9 +418,10 @@ fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
     let (ref mut sim, quiet, others) = a_window_of_one();
     let london = ["lon1", "lon2", "lon3", "lon4", "lon5"];
     london.into_iter().for_each(|site| sim.pause(sim.node(site)));
-    let order = sim.begin_move(quiet, &others[0], sim.site("lon1"));
-    write(sim, quiet, &others[1], "put", json!({"value": 1}));
-    assert!(sim.poll(order).is_none(), "the order did not wait");
+    let orders: [_; 5] =
+        std::array::from_fn(|it| sim.begin_move(quiet, &others[it], sim.site("lon1")));
+    write(sim, quiet, &others[5], "put", json!({"value": 1}));
+    assert!(orders.into_iter().all(|it| sim.poll(it).is_none()), "an order did not wait");
     assert_eq!(sim.core(quiet).unwrap().context().counters.held, 0);
 }
 
