@@ -44,6 +44,7 @@ mod hub;
 mod net;
 mod reply;
 mod run;
+mod stop_signals;
 mod tcp_info;
 
 pub use exec::build::describe_build;

@@ -34,6 +34,7 @@ use crate::hub::client_threads::ClientThreads;
 use crate::hub::inbox::{Event, Inbox};
 use crate::net::port::LinkPort;
 use crate::net::{Net, link};
+use crate::stop_signals::StopSignals;
 use crate::{clock, driver};
 
 /// How many client tasks run between two polls of the driver, at most.
@@ -121,19 +122,17 @@ fn start(
     link::serve(&net, peers, far_runtime)?;
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_configs(hub.clone()));
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut stop_signals = StopSignals::listen()?;
     let crashes = crashes.listen()?;
     startup::finish();
     let serving = control.clone();
     let (note_deadline, deadline) = tokio::sync::oneshot::channel();
     let told_to_stop = tokio::spawn(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-            () = control::until_ready_to_restart(&serving, crashes) => {}
-        }
-        tracing::info!("stopping");
+        let why = tokio::select! {
+            signal = stop_signals.next() => signal,
+            () = control::until_ready_to_restart(&serving, crashes) => "a crash".to_owned(),
+        };
+        tracing::info!(why, "stopping");
         let _ = note_deadline.send(Instant::now() + STOP_LIMIT);
     });
     let served = http::serve(&node, clients, async { drop(told_to_stop.await) })?;

@@ -15,6 +15,14 @@ async fn a_stopping_node_answers_the_requests_that_it_has_accepted() {
 }
 
 #[tokio::test]
+async fn a_stopping_node_logs_who_asked_it_to() {
+    let mut cluster = Cluster::start().await;
+    assert!(cluster.stop(0).await);
+    let why = format!("SIGTERM from process {}", std::process::id());
+    assert!(cluster.log(0).lines().any(|it| it.contains("stopping") && it.contains(&why)));
+}
+
+#[tokio::test]
 async fn the_metrics_show_that_a_node_has_restarted() {
     const STARTED: &str = "process_start_time_seconds";
     let mut cluster = Cluster::start().await;
