@@ -1,6 +1,7 @@
 //! One node: its parts, and the order in which they are driven.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_api::runtime::Classes;
 use roost_objects::{OwnerOutputs, RunNews};
@@ -150,6 +151,11 @@ impl Node {
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {
+        self.handle_after(now, Duration::ZERO, input);
+    }
+
+    /// As [`Self::handle`], for a request that has `waited` at this node, and has that much less time left.
+    pub fn handle_after(&mut self, now: Now, waited: Duration, input: Input) {
         let Self { cx, out, shards, runners, snapshots, router, .. } = self;
         cx.advance(now);
         if let Input::Peer(_, message) = &input {
@@ -158,8 +164,9 @@ impl Node {
         }
         match input {
             Input::Request(client, request) => {
-                if let Some(request) = snapshots.on_request(cx, client, request) {
-                    router.on_request(cx, out, shards, client, request);
+                let arrival = (client, cx.now.instant - waited);
+                if let Some(request) = snapshots.on_request(cx, arrival, request) {
+                    router.on_request_since(cx, out, shards, arrival, request);
                 }
             }
             Input::Poll(id, request) => router.on_request(cx, out, shards, id, request),

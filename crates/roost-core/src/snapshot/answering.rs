@@ -257,7 +257,7 @@ impl Snapshots {
         }
         cx.counters.snapshot_reads_forwarded += 1;
         let request = Request { claims: read.claims, ..read.question.into_read(read.min_version) };
-        router.on_request_since(cx, out, shards, (client, read.arrived), request);
+        router.on_request_since(cx, out, shards, (client, read.asked), request);
     }
 }
 

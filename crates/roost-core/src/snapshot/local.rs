@@ -118,9 +118,8 @@ impl<C> QueuedRead<C> {
     }
 
     fn gives_up_at(&self) -> Instant {
-        let arrived =
-            if let Asker::Core(lent) = &self.asker { lent.read.arrived } else { self.queued };
-        arrived + GIVE_UP_AFTER
+        let asked = if let Asker::Core(lent) = &self.asker { lent.read.asked } else { self.queued };
+        asked + GIVE_UP_AFTER
     }
 }
 

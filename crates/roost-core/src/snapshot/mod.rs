@@ -133,7 +133,7 @@ impl Snapshots {
     pub fn on_request(
         &mut self,
         cx: &Context,
-        client: ClientId,
+        (client, asked): (ClientId, Instant),
         request: Request,
     ) -> Option<Request> {
         let now = cx.now.instant;
@@ -152,7 +152,7 @@ impl Snapshots {
             self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
         let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
         let read = Read::new(now, reader, question, min_version, follows_owner);
-        self.reads.ready.push_back(Read { claims, ..read });
+        self.reads.ready.push_back(Read { claims, asked, ..read });
         None
     }
 

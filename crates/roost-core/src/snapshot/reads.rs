@@ -47,7 +47,9 @@ pub struct Read {
     pub wait_until: Option<Instant>,
     /// Set once a follower of its shard has been asked.
     pub asked_follower: Option<(ShardId, NodeId)>,
-    /// At this node. All of its deadlines count from then.
+    /// When the node had it. It must be answered within 5 s of that.
+    pub asked: Instant,
+    /// At the core. Its other deadlines count from then.
     pub arrived: Instant,
 }
 
@@ -69,6 +71,7 @@ impl Read {
             follows_owner,
             wait_until,
             asked_follower,
+            asked: now,
             arrived,
         }
     }

@@ -216,10 +216,11 @@ impl Driver {
             Event::Request(request, client) => {
                 self.has_request = true;
                 self.next_client += 1;
+                let waited = now.instant - client.since;
                 self.clients.insert(ClientId(self.next_client), client);
                 let input = Input::Request(ClientId(self.next_client), request);
                 trace::on_input(&input);
-                core.handle(now, input);
+                core.handle_after(now, waited, input);
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
             Event::Read(read) => core.on_lent_read(now, *read),

@@ -73,9 +73,13 @@ impl Exec {
         &self.releases.compiled
     }
 
-    /// As [`Hub::request`], but a snapshot read goes to a reader first.
-    pub(crate) fn call(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
-        let (asker, response) = Asker::on_this_thread();
+    /// As [`Hub::request`], but a snapshot read goes to a reader first. Its deadline counts from `since`.
+    pub(crate) fn call(
+        &self,
+        request: Request,
+        since: roost_core::time::Instant,
+    ) -> impl Future<Output = Response> + Unpin + use<> {
+        let (asker, response) = Asker::on_this_thread(since);
         match request.operation {
             Operation::SnapshotRead { .. } => {
                 self.local_reads.add(self, this_thread(), request, asker)

@@ -56,7 +56,7 @@ impl Deref for FrontState {
 
 impl Gateway for Front {
     fn call(&self, request: Request) -> impl Future<Output = Response> + Send {
-        self.exec.call(request)
+        self.exec.call(request, crate::clock::instant())
     }
 
     fn latest_deploy(&self) -> DeployNumber {

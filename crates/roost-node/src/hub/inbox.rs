@@ -2,12 +2,15 @@
 
 use std::task::{Context, Poll, Waker};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use roost_core::io::Input;
 use roost_core::request::Request;
 use roost_core::snapshot::{KeeperReport, LentRead};
+use roost_core::time::Instant;
 use roost_core::turn::FinishedTurn;
 
+use super::tray::Tray;
+use crate::clock;
 use crate::hub::client_threads::{Asker, PerThread};
 
 pub enum Event {
@@ -24,21 +27,12 @@ pub enum Event {
     Stop,
 }
 
-/// A client thread waits while this many of its requests do, so rounds stay short under any load.
-const ROOM: usize = 1024;
-
-/// Each sender is bounded, and every round empties it.
+/// Each sender is bounded.
 #[derive(Default)]
 pub struct Inbox {
     state: Mutex<State>,
-    trays: PerThread<Tray>,
-}
-
-/// One client thread's requests. Only the driver shares its lock, once a round.
-#[derive(Default)]
-struct Tray {
-    requests: Mutex<Vec<Event>>,
-    emptied: Condvar,
+    /// Only the driver shares a client thread's lock, once a round.
+    trays: PerThread<Mutex<Tray>>,
 }
 
 #[derive(Default)]
@@ -60,21 +54,24 @@ impl Inbox {
         }
     }
 
-    /// Called by a client thread, and holds up that whole thread while its tray is full. So its
-    /// clients feel an overloaded driver as they would on its own thread: their sockets are not read.
+    /// Called by a client thread, which it never holds up.
     pub fn push_request(&self, request: Request, asker: Asker) {
-        self.push_to_tray(Event::Request(request, asker));
+        self.push_to_tray(clock::instant, request, asker);
     }
 
-    fn push_to_tray(&self, event: Event) {
-        let tray = self.trays.here();
-        let mut requests = tray.requests.lock();
-        tray.emptied.wait_while(&mut requests, |requests| requests.len() >= ROOM);
-        requests.push(event);
-        if requests.len() == 1 {
-            drop(requests);
+    fn push_to_tray(&self, now: impl FnOnce() -> Instant, request: Request, asker: Asker) {
+        let mut tray = self.trays.here().lock();
+        let is_first = tray.is_empty();
+        tray.push(now, request, asker);
+        drop(tray);
+        if is_first {
             self.push(Event::Wake);
         }
+    }
+
+    /// Whether the calling client thread has more requests than the driver takes.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.trays.here().lock().is_full(now)
     }
 
     /// Has the next event wake the driver, unless one has come already.
@@ -96,8 +93,11 @@ impl Inbox {
         // A request in a tray has been announced by an event, or is about to be.
         if !empty.is_empty() {
             for tray in self.trays.iter() {
-                empty.append(&mut tray.requests.lock());
-                tray.emptied.notify_one();
+                let mut tray = tray.lock();
+                empty.extend(tray.take().map(|(request, asker)| Event::Request(request, asker)));
+                if !tray.is_empty() {
+                    self.push(Event::Wake);
+                }
             }
         }
     }
@@ -105,29 +105,24 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use std::thread;
+    use roost_core::ids::ObjectKey;
+    use roost_core::request::Operation;
+    use roost_sdk::Caller;
 
     use super::*;
 
     #[test]
-    fn a_client_thread_that_floods_the_inbox_never_gets_more_than_one_round_ahead() {
-        let (inbox, mut taken) = (Inbox::default(), 0);
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                for _ in 0..10 * ROOM {
-                    inbox.push_to_tray(Event::ForLinks);
-                }
-            });
-            while taken < 10 * ROOM {
-                while inbox.trays.here().requests.lock().len() < ROOM {
-                    thread::yield_now();
-                }
-                let mut round = Vec::new();
-                inbox.take(&mut round);
-                round.retain(|event| matches!(event, Event::ForLinks));
-                assert_eq!(round.len(), ROOM);
-                taken += round.len();
-            }
-        });
+    fn a_client_thread_never_waits_for_the_driver_whose_rounds_stay_short_and_take_it_all() {
+        let (inbox, object) = (Inbox::default(), ObjectKey::new("t", "hall", "h").unwrap());
+        for _ in 0..3 * 1024 {
+            let request = Request::new(object.clone(), Operation::Delete, Caller::Itself);
+            inbox.push_to_tray(|| Instant(0), request, Asker::on_this_thread(Instant(0)).0);
+        }
+        let requests_of_round = |()| {
+            let mut round = Vec::new();
+            inbox.take(&mut round);
+            round.iter().filter(|event| matches!(event, Event::Request(..))).count()
+        };
+        assert_eq!([(); 4].map(requests_of_round), [1024, 1024, 1024, 0]);
     }
 }

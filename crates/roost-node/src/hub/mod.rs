@@ -10,6 +10,7 @@ pub mod hold_ups;
 pub mod inbox;
 mod room;
 pub mod trace;
+mod tray;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -97,7 +98,7 @@ impl Hub {
     /// Calls an object with this node as the gateway. No token or limit is checked. The request is
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
-        let (asker, response) = Asker::on_this_thread();
+        let (asker, response) = Asker::on_this_thread(crate::clock::instant());
         self.hand_to_core(request, asker);
         response
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Rank, Request};
+use roost_core::time::Instant;
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Claims, Classes, Failure, Priority};
 
@@ -244,8 +245,19 @@ fn knock(node: &Front, knock: &Knock<'_>) -> Result<Rank, Problem> {
 pub fn send(
     node: &Front,
     from: Option<&Place>,
-    mut request: Request,
+    request: Request,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    send_after(node, from, request, Duration::ZERO)
+}
+
+/// As [`send`], for a request that the node has held up. That counts against its 5 s.
+pub fn send_after(
+    node: &Front,
+    from: Option<&Place>,
+    mut request: Request,
+    held_up: Duration,
+) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    let waited = held_up + from.map_or(Duration::ZERO, Place::standing_wait);
     if from.is_some() && request.has_shared_key() {
         // Its token bears the name of trusted calls.
         let asker = request.caller.clone();
@@ -254,9 +266,10 @@ pub fn send(
     let is_keyed_read = request.key.is_some() && !request.operation.writes();
     Ok(match request.operation.call().filter(|_| is_keyed_read).cloned() {
         Some(call) => {
-            repeats::send(node.clone(), from.cloned(), request, call).boxed().left_future()
+            let since = clock::instant() - waited;
+            repeats::send(node.clone(), from.cloned(), (request, since), call).boxed().left_future()
         }
-        None => send_as_it_is(node, from, request)?.right_future(),
+        None => send_as_it_is(node, from, request, waited)?.right_future(),
     })
 }
 
@@ -265,6 +278,7 @@ pub(super) fn send_as_it_is(
     node: &Front,
     from: Option<&Place>,
     request: Request,
+    waited: Duration,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
@@ -283,7 +297,7 @@ pub(super) fn send_as_it_is(
     };
     let held = (share, from.map(Place::busy));
     let admitted = admission.admitted(&request, from.map(Place::number));
-    Ok(node.exec.call(request).map(move |response| {
+    Ok(node.exec.call(request, started - waited).map(move |response| {
         drop(held);
         let took = clock::instant() - started;
         kind.inspect(|&kind| node.metrics.count_call(kind, took));
@@ -301,18 +315,18 @@ pub(super) fn send_as_it_is(
 
 fn result_of(
     node: &Front,
-    now: roost_core::time::Instant,
+    now: Instant,
     call: &Admitted,
     response: request::Response,
 ) -> Result<(Bytes, Version), Problem> {
-    let is_shed = matches!(response.answer, Err((request::Problem::Overloaded, _)));
-    let (result, admission) = (Problem::check(response), &node.clients.admission);
-    if !is_shed {
+    let admission = &node.clients.admission;
+    let Err((request::Problem::Overloaded, outcome)) = response.answer else {
+        let result = Problem::check(response);
         admission.on_served(now, call, result.is_ok());
         return result;
-    }
-    let RetryAfter(seconds) = admission.on_shed(now, call);
-    result.map_err(|problem| problem.with_retry_after(seconds))
+    };
+    let is_busy = this_thread().is_some() && node.inbox.is_full(now);
+    Err(problem_of(node, admission.on_shed(now, call, is_busy)).with_outcome(outcome))
 }
 
 fn round_trip(node: &Front, to: SiteId) -> Duration {
@@ -322,18 +336,23 @@ fn round_trip(node: &Front, to: SiteId) -> Duration {
 
 fn refuse(node: &Front, name: &CallName, refusal: Refusal) -> Problem {
     node.metrics.calls_refused.add(1);
-    let problem = match refusal {
+    let problem = problem_of(node, refusal);
+    node.clients.log.on_refused(name, &problem);
+    problem
+}
+
+fn problem_of(node: &Front, refusal: Refusal) -> Problem {
+    match refusal {
         Refusal::Busy(RetryAfter(seconds)) => {
             let detail = "this node has more calls than it can take";
             let neighbour = node.clients.admission.neighbours.pick(clock::instant(), || {
-                let (calm, config) = (node.core.lock().on_door_full(), node.folder().glance());
+                // A full driver holds the core for most of the time, and a later refusal asks again.
+                let (calm, config) = (node.core.try_lock()?.on_door_full(), node.folder().glance());
                 let known = calm.into_iter().filter(|&it| config.map.has_node(it));
-                known.map(|it| config.addresses_of(it).url.clone()).collect()
+                Some(known.map(|it| config.addresses_of(it).url.clone()).collect())
             });
             Problem::new(429, "gateway_busy", detail).with_retry_after(seconds).naming(neighbour)
         }
         Refusal::Swamped(RetryAfter(seconds)) => Problem::overloaded().with_retry_after(seconds),
-    };
-    node.clients.log.on_refused(name, &problem);
-    problem
+    }
 }

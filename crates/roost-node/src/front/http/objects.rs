@@ -267,7 +267,7 @@ fn send<'a>(
 ) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
     let min_version = if operation.writes() { Version(0) } else { min_version(&exchange.head)? };
     let request = Request { rank, ..request_of(exchange, grant, object, operation)? };
-    let sent = call::send(&exchange.node, Some(&exchange.place), request)?;
+    let sent = call::send_after(&exchange.node, Some(&exchange.place), request, exchange.held_up)?;
     // Freed while it is in the cache, its memory serves the next request. After the wait it is not.
     exchange.head.forget();
     let node = &exchange.node;

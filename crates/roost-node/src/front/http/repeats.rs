@@ -2,9 +2,11 @@
 //! have changed its method since an earlier send of it applied.
 
 use roost_core::request::{Operation, Request};
+use roost_core::time::Instant;
 use roost_sdk::runtime::{Call, Caller, Claims};
 
 use super::call::{self, Ended};
+use crate::clock;
 use crate::front::Front;
 use crate::front::client::Place;
 use crate::reply::Problem;
@@ -18,10 +20,16 @@ pub fn may_recall_past(problem: &Problem, caller: &Caller) -> bool {
     }
 }
 
-/// For a keyed request whose operation is a read of `call`.
-pub async fn send(node: Front, from: Option<Place>, mut request: Request, call: Call) -> Ended {
-    let sent = request.sent.take();
-    let send = async |request| match call::send_as_it_is(&node, from.as_ref(), request) {
+/// For a keyed request whose operation is a read of `call`. All of its sends share one deadline, which
+/// counts from `since`.
+pub async fn send(
+    node: Front,
+    from: Option<Place>,
+    (mut request, since): (Request, Instant),
+    call: Call,
+) -> Ended {
+    let (sent, waited) = (request.sent.take(), || clock::instant() - since);
+    let send = async |request| match call::send_as_it_is(&node, from.as_ref(), request, waited()) {
         Ok(sent) => sent.await,
         Err(problem) => refused(problem),
     };

@@ -1,6 +1,7 @@
 //! Which request goes where, and what token it needs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Request, Version};
@@ -26,7 +27,7 @@ use crate::hub::budget::attach;
 use crate::net::faults::Faults;
 use crate::net::link;
 use crate::reply::{Methods, Name, Problem, Response, json, parse, response, whole};
-use crate::{admin, reply};
+use crate::{admin, clock, reply};
 
 /// The largest is a batch of an import, which ends with the record that fills it.
 const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
@@ -40,6 +41,8 @@ pub struct Exchange {
     /// Once its token has been checked.
     grant: Option<Grant>,
     has_looked_for_key: bool,
+    /// How long it has waited for the node to learn of the cluster's keys and settings.
+    pub held_up: Duration,
     /// For an answer that cannot be refused, since the request may have changed something.
     pub may_overdraw: bool,
     /// Apart from `head`, which a handler may take.
@@ -203,6 +206,7 @@ pub fn respond(
         upload,
         grant: None,
         has_looked_for_key: false,
+        held_up: Duration::ZERO,
         may_overdraw,
         earlier_sends,
         visitor: None,
@@ -212,7 +216,9 @@ pub fn respond(
     async move {
         let mut obstacle = restored.err();
         if !exchange.node.net.is_informed() {
+            let began = clock::instant();
             let informed = Box::pin(access::until_informed(&exchange.node, &exchange.head)).await;
+            exchange.held_up += clock::instant() - began;
             obstacle = informed.err().map(Box::new).or(obstacle);
         }
         let page = cors::check(&exchange.node, &exchange.head).unwrap_or_else(|refusal| {
@@ -278,9 +284,10 @@ async fn route_with_fresh_keys(
     exchange: &mut Exchange,
     refusal: Problem,
 ) -> Result<Response, Problem> {
-    let busy = exchange.place.busy();
+    let (busy, began) = (exchange.place.busy(), clock::instant());
     access::look_for_key(&exchange.node, &exchange.head, &refusal).await?;
     drop(busy);
+    exchange.held_up += clock::instant() - began;
     exchange.has_looked_for_key = true;
     route(exchange).await
 }

@@ -7,6 +7,7 @@ use futures_util::TryFutureExt;
 use roost_config::MAX_CLIENT_THREADS;
 use roost_core::collections::take_batch;
 use roost_core::request::{Outcome, Problem, Response};
+use roost_core::time::Instant;
 use tokio::sync::oneshot;
 
 use super::{ClientThreads, this_thread};
@@ -15,13 +16,15 @@ use super::{ClientThreads, this_thread};
 pub struct Asker {
     sender: oneshot::Sender<Response>,
     thread: Option<usize>,
+    /// When the node had the request, from which its deadline counts.
+    pub since: Instant,
 }
 
 impl Asker {
-    pub fn on_this_thread() -> (Self, impl Future<Output = Response> + Unpin) {
+    pub fn on_this_thread(since: Instant) -> (Self, impl Future<Output = Response> + Unpin) {
         let (sender, response) = oneshot::channel();
         let dropped = |_| Response::failed(Problem::Unavailable, Outcome::Unknown);
-        (Self { sender, thread: this_thread() }, response.unwrap_or_else(dropped))
+        (Self { sender, thread: this_thread(), since }, response.unwrap_or_else(dropped))
     }
 
     pub fn answer(self, response: Response) {

@@ -95,10 +95,28 @@ pub enum Refusal {
 /// What the door must know of a call when it ends.
 pub struct Admitted {
     rank: Rank,
-    /// Neither is known of a call that a route makes.
+    /// It is not known of a call that a route makes.
     target: Option<Target>,
-    connection: Option<u64>,
+    source: Source,
     writer: Option<CallerId>,
+}
+
+/// Whose refusals could come back as a flood.
+#[derive(Clone, Copy)]
+enum Source {
+    /// A route, which has passed the door already.
+    Route,
+    /// One who makes few calls, though many such may share a proxy's connection.
+    Person,
+    Connection(u64),
+}
+
+impl Source {
+    /// A greedy caller has a low rank.
+    fn of(who: Who<'_>, rank: Rank, connection: u64) -> Self {
+        let may_flood = matches!(who, Who::Server(_)) || rank == Rank::Low;
+        if may_flood { Self::Connection(connection) } else { Self::Person }
+    }
 }
 
 impl Admission {
@@ -112,14 +130,14 @@ impl Admission {
         let Knock { who, call, connection, in_intake, .. } = *knock;
         let (rank, shared) = (self.rank(now, knock), self.threads.here());
         let target = call.map(|(object, method)| self.target(who, object, method, rank));
-        let mut door = shared.lock();
+        let (mut door, source) = (shared.lock(), Source::of(who, rank, connection));
         if door.late_calls.begin_sample(now) {
             spawn(Box::pin(sample(Arc::clone(shared))));
         }
         if !door.late_calls.admits(now, rank, in_intake) {
-            Err(Refusal::Busy(self.retry_after(now, &mut door, rank, connection)))
+            Err(Refusal::Busy(self.retry_after(now, &mut door, rank, source)))
         } else if target.is_some_and(|target| !door.swamped.admits(now, target)) {
-            Err(Refusal::Swamped(self.retry_after_shed(now, &mut door, rank, Some(connection))))
+            Err(Refusal::Swamped(self.retry_after_shed(now, &mut door, rank, source)))
         } else {
             door.floods.on_admitted(now);
             Ok(rank)
@@ -135,7 +153,7 @@ impl Admission {
         Admitted {
             rank: *rank,
             target: call.map(|call| self.target(who, object, &call.method, *rank)),
-            connection,
+            source: connection.map_or(Source::Route, |it| Source::of(who, *rank, it)),
             writer: is_users_write.then(|| self.callers.id(who)),
         }
     }
@@ -153,11 +171,15 @@ impl Admission {
         }
     }
 
-    pub fn on_shed(&self, now: Instant, call: &Admitted) -> RetryAfter {
+    /// If the node `is_busy`, its driver has no time for the call, whatever its object.
+    pub fn on_shed(&self, now: Instant, call: &Admitted, is_busy: bool) -> Refusal {
         let mut door = self.threads.here().lock();
         door.floods.on_shed();
+        if is_busy {
+            return Refusal::Busy(self.retry_after(now, &mut door, call.rank, call.source));
+        }
         call.target.inspect(|&target| door.swamped.on_shed(now, target));
-        self.retry_after_shed(now, &mut door, call.rank, call.connection)
+        Refusal::Swamped(self.retry_after_shed(now, &mut door, call.rank, call.source))
     }
 
     fn rank(&self, now: Instant, Knock { who, priority, .. }: &Knock<'_>) -> Rank {
@@ -187,10 +209,10 @@ impl Admission {
         now: Instant,
         door: &mut ThreadDoor,
         rank: Rank,
-        connection: Option<u64>,
+        source: Source,
     ) -> RetryAfter {
-        let connection = connection.filter(|_| door.late_calls.surge(now).is_some());
-        connection.map_or(RetryAfter::SOON, |it| self.retry_after(now, door, rank, it))
+        let surge = door.late_calls.surge(now);
+        surge.map_or(RetryAfter::SOON, |_| self.retry_after(now, door, rank, source))
     }
 
     fn retry_after(
@@ -198,14 +220,14 @@ impl Admission {
         now: Instant,
         door: &mut ThreadDoor,
         rank: Rank,
-        connection: u64,
+        source: Source,
     ) -> RetryAfter {
-        if rank > Rank::New {
-            RetryAfter::SOON
-        } else if self.callers.count_call(now, self.callers.id(connection)) == Conduct::Greedy {
-            door.floods.book(now)
-        } else {
-            RetryAfter::for_a_person(door.late_calls.surge(now).unwrap_or_default())
+        let floods = |it| self.callers.count_call(now, self.callers.id(it)) == Conduct::Greedy;
+        match source {
+            _ if rank > Rank::New => RetryAfter::SOON,
+            Source::Route => RetryAfter::SOON,
+            Source::Connection(connection) if floods(connection) => door.floods.book(now),
+            _ => RetryAfter::for_a_person(door.late_calls.surge(now).unwrap_or_default()),
         }
     }
 }
@@ -272,6 +294,24 @@ mod tests {
         assert_eq!(longest_wait(1, 1000, Priority::Normal), Some(60));
         assert_eq!(longest_wait(1, 1000, Priority::High), Some(1));
         assert_eq!(longest_wait(2, 10, Priority::Normal), Some(1));
+    }
+
+    #[test]
+    fn people_who_share_a_proxys_connection_are_asked_back_soon_and_a_greedy_one_late() {
+        let door = Admission::default();
+        door.ask(NOW, &knock(ANN, Priority::Normal), drop).unwrap();
+        let wait_of = |who: Who<'_>| {
+            let late = Knock { in_intake: Duration::from_secs(1), ..knock(who, Priority::Normal) };
+            match door.ask(NOW, &late, drop) {
+                Err(Refusal::Busy(RetryAfter(seconds))) => Some(seconds),
+                _ => None,
+            }
+        };
+        assert_eq!((0..1000).filter_map(|_| wait_of(ANN)).max(), Some(60));
+        let user = |nth: u32| wait_of(Who::User { tenant: "t", name: &nth.to_string() });
+        assert_eq!((0..1000).filter_map(user).max(), Some(1));
+        let visitor = |nth: u32| wait_of(Who::Visitor(nth.to_be_bytes().into()));
+        assert_eq!((0..1000).filter_map(visitor).max(), Some(1));
     }
 
     #[test]

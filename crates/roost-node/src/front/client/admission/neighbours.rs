@@ -15,11 +15,17 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 pub struct CalmNeighbours(PerThread<Mutex<(Vec<String>, Instant)>>);
 
 impl CalmNeighbours {
-    /// One at random, so that a crowd fills no other.
-    pub fn pick(&self, now: Instant, ask_core: impl FnOnce() -> Vec<String>) -> Option<String> {
+    /// One at random, so that a crowd fills no other. `ask_core` gives `None` if it would have to wait.
+    pub fn pick(
+        &self,
+        now: Instant,
+        ask_core: impl FnOnce() -> Option<Vec<String>>,
+    ) -> Option<String> {
         let (urls, asked) = &mut *self.0.here().lock();
-        if now - *asked >= ASK_EVERY {
-            (*urls, *asked) = (ask_core(), now);
+        if now - *asked >= ASK_EVERY
+            && let Some(calm) = ask_core()
+        {
+            (*urls, *asked) = (calm, now);
         }
         fastrand::choice(urls.iter()).cloned()
     }
