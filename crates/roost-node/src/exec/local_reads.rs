@@ -54,6 +54,7 @@ struct Post {
     waker: Option<Waker>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most mail is reads, which would each allocate")]
 enum Mail {
     Read { request: Request, asker: Asker, is_authorised: bool },
     Lent(Box<LentRead>),

@@ -1,11 +1,13 @@
 //! Five real node processes, seen over their sockets, with an app made to misbehave on request.
 
+mod after_refusals;
 mod app;
 mod arguments;
 mod certificates;
 mod claims;
 mod client;
 mod cluster;
+mod deadlines;
 mod differences;
 mod dropped_headers;
 mod edge_answers;

@@ -1,4 +1,4 @@
-//! The body of a request over HTTP/2, on its way from the connection to whatever answers it.
+//! The body of a request that hyper does not carry, on its way from the connection to whatever answers it.
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -27,6 +27,11 @@ struct State {
 impl Arriving {
     pub fn new(promised_bytes: Option<u64>) -> Self {
         Self(Arc::new(Mutex::new(State { promised_bytes, ..State::default() })))
+    }
+
+    pub fn whole(bytes: &[u8]) -> Self {
+        let (unread, promised_bytes) = (bytes.to_vec(), Some(bytes.len() as u64));
+        Self(Arc::new(Mutex::new(State { unread, promised_bytes, is_whole: true, reader: None })))
     }
 
     /// A body that is not as long as was promised never ends for its reader.

@@ -20,9 +20,9 @@ use super::route_run::ANSWERS_WITHIN;
 /// A client that has left looks the same, and keeps its connection as long.
 const CALL_ENDS_WITHIN: Duration = Duration::from_secs(5);
 
-/// How far a connection is with its request.
+/// How far a connection is with its request, and whether that was a plain call which the node refused.
 #[derive(Clone, Default)]
-pub struct Progress(Arc<Mutex<Stage>>);
+pub struct Progress(Arc<Mutex<(Stage, bool)>>);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Stage {
@@ -36,11 +36,22 @@ pub enum Stage {
 
 impl Progress {
     pub fn set(&self, stage: Stage) {
-        *self.0.lock() = stage;
+        *self.0.lock() = (stage, false);
+    }
+
+    /// The answer is ready.
+    pub fn begin_sending(&self, is_plain_refusal: bool) {
+        let mut progress = self.0.lock();
+        *progress = (Stage::Sending, is_plain_refusal && progress.0 == Stage::Handling);
+    }
+
+    /// Whether all of a plain call has been read, all of its refusal sent, and nothing begun since.
+    pub fn has_refused_plain_call(&self) -> bool {
+        *self.0.lock() == (Stage::Idle, true)
     }
 
     fn is(&self, stage: Stage) -> bool {
-        *self.0.lock() == stage
+        self.0.lock().0 == stage
     }
 }
 
@@ -79,9 +90,16 @@ impl Rule for HalfClose {
         deadline.as_mut().poll(cx).map(Ok)
     }
 
+    /// With a full buffer, hyper flushes between a head and its body.
+    fn on_write(&mut self) {
+        if self.progress.has_refused_plain_call() {
+            self.progress.set(Stage::Idle);
+        }
+    }
+
     fn on_flushed(&mut self, cx: &mut Context<'_>) {
         if self.progress.is(Stage::Sending) {
-            self.progress.set(Stage::Idle);
+            self.progress.0.lock().0 = Stage::Idle;
             if self.deadline.is_some() {
                 cx.waker().wake_by_ref();
             }

@@ -29,6 +29,8 @@ pub trait Rule: Unpin {
         source.poll_read(cx, buffer)
     }
 
+    fn on_write(&mut self) {}
+
     fn on_flushed(&mut self, _cx: &mut Context<'_>) {}
 }
 
@@ -123,18 +125,20 @@ impl<R: Rule> AsyncRead for Inlet<R> {
 
 impl<R: Rule> AsyncWrite for Inlet<R> {
     fn poll_write(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.rule.on_write();
         self.transport().poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.rule.on_write();
         self.transport().poll_write_vectored(cx, parts)
     }
 

@@ -37,7 +37,7 @@ impl Upload {
         }
     }
 
-    pub fn over_http2(body: Option<Arriving>) -> Self {
+    pub fn arriving(body: Option<Arriving>) -> Self {
         Self { body: body.map(Either::Right), progress: None }
     }
 
@@ -113,7 +113,7 @@ impl Drop for Upload {
             // A crowd's refusals must not pay for a task and a timer each.
             _ = body.frame().now_or_never();
             if body.is_end_stream() {
-                return;
+                return self.progress.iter().for_each(|it| it.set(Stage::Handling));
             }
             let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
             tokio::spawn(timeout(DISCARDED_WITHIN, discard));

@@ -2,7 +2,6 @@
 //!
 //! In each pass it sends the answers that are ready, in one write, and only then reads new requests.
 
-mod date;
 mod download;
 mod open_streams;
 mod request_head;

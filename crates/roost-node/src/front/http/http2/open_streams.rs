@@ -93,7 +93,7 @@ impl OpenStreams {
             Some(_) => return Err(Malformed.into()),
         };
         let is_owed_continue = has_body && expects_continue(&head.headers);
-        let upload = Upload::over_http2(body.clone());
+        let upload = Upload::arriving(body.clone());
         let answer = routes::respond(self.node.clone(), self.place.clone(), head, upload);
         Ok(Stream::new(Box::pin(answer), body, waker, admitted).owing_continue(is_owed_continue))
     }

@@ -3,7 +3,7 @@
 use hyper::body::Body;
 use roost_http2::{Fields, Session, StreamId, Streams};
 
-use super::date;
+use crate::front::http::date;
 use crate::reply::headers::Header;
 use crate::reply::{Headers, Name, Response};
 
