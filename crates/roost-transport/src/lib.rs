@@ -180,6 +180,13 @@ impl Links {
         self.links.get(&peer).is_some_and(|entry| entry.link.is_suspect(cx))
     }
 
+    /// Whether the peer should answer sooner than a way round it that would `cost` so much more. One
+    /// that limps or is drained still answers. The call counts as a use, so the link goes on being probed.
+    pub fn is_worth_asking(&mut self, cx: &Context, peer: NodeId, cost: Duration) -> bool {
+        let is_silent = self.should_avoid(cx, peer) && self.is_silent(peer);
+        !is_silent && self.links.get(&peer).is_none_or(|it| !it.link.has_kept_waiting(cx, cost))
+    }
+
     pub fn is_troubled(&self, cx: &Context, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|it| LinkState::of(cx, &it.link) != LinkState::Healthy)
     }

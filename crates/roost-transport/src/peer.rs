@@ -239,11 +239,16 @@ impl Link {
 
     /// Whether to prefer another node, where any would do. Never for a far or congested peer.
     pub fn is_suspect(&self, cx: &Context) -> bool {
+        self.has_kept_waiting(cx, SUSPICION)
+    }
+
+    /// As [`is_suspect`](Self::is_suspect), where to do without the peer would `cost` so much.
+    pub fn has_kept_waiting(&self, cx: &Context, cost: Duration) -> bool {
         let Some(first) = self.unacked.first_watched() else { return false };
         let network = self.expected(cx) + self.rtt.queueing();
         cx.map.is_nearby(cx.site(), self.selector.table.site)
             && !self.rtt.is_congested()
-            && first.due.max(self.last_acked.1) + SUSPICION + network <= cx.now.instant
+            && first.due.max(self.last_acked.1) + cost.max(SUSPICION) + network <= cx.now.instant
     }
 
     /// The round trip of its detour, if it is a short link whose planned path is surely slow. It is

@@ -38,6 +38,7 @@ use roost_objects::placement::Load;
 use roost_raft::Shards;
 pub use roost_transport::{BEAT, Beat, LinkHealth, LinkState};
 use roost_types::Context;
+use roost_types::cluster::NodeState;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Location, Reply, Request};
@@ -334,6 +335,12 @@ impl Router {
     /// Whether the node seems healthy, for choosing among nodes that could all do a job.
     pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
         self.dispatcher.is_responsive(cx, node)
+    }
+
+    /// Whether the node should answer sooner than a way round it that would `cost` so much more.
+    pub fn is_worth_asking(&mut self, cx: &Context, node: NodeId, cost: Duration) -> bool {
+        cx.map.node(node).state != NodeState::Gone
+            && self.dispatcher.links.is_worth_asking(cx, node, cost)
     }
 
     /// How many objects are in this node's part of the directory.

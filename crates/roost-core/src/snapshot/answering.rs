@@ -17,7 +17,7 @@ use super::keeper::KeeperMail;
 use super::lent::{LentRead, ReadEnd};
 use super::members::Members;
 use super::published::AnsweredRead;
-use super::reads::{Read, Reader};
+use super::reads::{LONGEST_WAIT, Read, Reader};
 use super::servable::{ServableState, can_run};
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
@@ -169,7 +169,11 @@ impl Snapshots {
         let shard = location.map(|at| at.shard).or(named.map(|slot| cx.map.registrar(slot)));
         let to_owner = shard.map(|shard| cx.map.rtt(cx.site(), cx.map.shard_site(shard)));
         let is_nearer = to_owner.is_none_or(|to_owner| to_holder + HOLDER_ADVANTAGE < to_owner);
-        (is_nearer && (holder == cx.me || router.is_responsive(cx, holder))).then_some(holder)
+        // No other node of the region has the copy, so a slow holder beats a trip overseas.
+        let saving =
+            to_owner.map_or(LONGEST_WAIT, |it| it.saturating_sub(to_holder).min(LONGEST_WAIT));
+        (is_nearer && (holder == cx.me || router.is_worth_asking(cx, holder, saving)))
+            .then_some(holder)
     }
 
     pub(super) fn on_regional_read(&mut self, cx: &Context, read: RegionalRead) {

@@ -22,7 +22,7 @@ use crate::outbox::Outbox;
 pub const PROMPT_DELAY: Duration = Duration::from_millis(30);
 
 /// No read waits longer for a copy, so a gateway can tell when its holder has failed it.
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
+pub const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How much longer than that and the round trip it gives a holder.
 const HOLDER_SLACK: Duration = Duration::from_millis(20);
 /// A client's read that has waited this long for its turn is refused, as it would be by an owner.

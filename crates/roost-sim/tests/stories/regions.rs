@@ -410,6 +410,48 @@ fn a_holder_that_was_only_slow_gets_its_region_back() {
     sim.finish();
 }
 
+/// Returns the longest that another node of London takes to read a register that `slow` holds.
+fn read_from(sim: &mut Sim, slow: NodeId, registers: &[Object], paused_for: Duration) -> Duration {
+    let reader = without(&metro(sim, "lon"), slow)[0];
+    let held = Vec::from_iter(registers.iter().filter(|it| holder(sim, reader, it) == slow));
+    let (began, read) = (sim.now(), |it: &Object| Ask::new(it, Call::Get).snapshot());
+    sim.pause(slow);
+    let first = sim.begin(reader, read(held[0]));
+    sim.run_for(paused_for);
+    let second = sim.begin(reader, read(held[1]));
+    sim.run_for(ms(1));
+    sim.resume(slow);
+    let mut open = vec![first, second];
+    while !open.is_empty() {
+        sim.run_for(ms(1));
+        open.retain(|&it| sim.poll(it).map(|it| it.unwrap().answer.unwrap()).is_none());
+    }
+    sim.now() - began
+}
+
+#[test]
+fn a_holder_that_stalls_is_waited_for_while_that_beats_a_trip_overseas() {
+    let (mut sim, london, registers) = london_reads();
+    let took = read_from(&mut sim, london[0], &registers, ms(30));
+    assert!(took < ms(30) + IN_THE_REGION, "{took:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_holder_that_limps_still_answers_for_its_region() {
+    let (mut sim, london, registers) = london_reads();
+    for _ in 0..4 {
+        sim.pause(london[0]);
+        sim.run_for(ms(700));
+        sim.resume(london[0]);
+        sim.run_for(ms(1300));
+    }
+    assert!(sim.core(london[0]).unwrap().shards().limps());
+    let took = read_from(&mut sim, london[0], &registers, Duration::ZERO);
+    assert!(took < IN_THE_REGION, "{took:?}");
+    sim.finish();
+}
+
 fn without(nodes: &[NodeId], but: NodeId) -> Vec<NodeId> {
     nodes.iter().copied().filter(|&node| node != but).collect()
 }
