@@ -4,6 +4,7 @@
 //! its work, nothing that it sends leaves before it ends, and what arrives meanwhile waits.
 
 use std::ops::AddAssign;
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_core::io::{Output, PeerMessage};
@@ -12,7 +13,7 @@ use roost_core::storage::DiskTask;
 use roost_core::wire::raft::{AppendKind, Payload, Rpc};
 use roost_core::{Counters, HoldUp};
 
-use crate::dice::{ms, us};
+use crate::dice::{Dice, ms, poisson_gap, us};
 
 /// As often as a real driver.
 const MEASURE_EVERY: Duration = ms(100);
@@ -101,6 +102,20 @@ impl CpuCosts {
     pub fn of_all_threads(&self, work: &Work) -> Duration {
         self.of_thread(work) + self.sync.mul_f64(work.syncs as f64)
     }
+}
+
+/// What a host that withholds this `share`, in slices of 5 to 30 ms, takes from so much `work`.
+pub(crate) fn slices_lost(dice: &mut Dice, share: f64, work: Duration) -> Duration {
+    const SLICES: Range<Duration> = ms(5)..ms(30);
+    if share == 0.0 {
+        return Duration::ZERO;
+    }
+    let rate = share / (1.0 - share) / ((SLICES.start + SLICES.end) / 2).as_secs_f64();
+    let (mut done, mut lost) = (poisson_gap(dice, rate), Duration::ZERO);
+    while done < work {
+        (done, lost) = (done + poisson_gap(dice, rate), lost + dice.span(SLICES));
+    }
+    lost
 }
 
 /// Measures a node's load as its driver would.

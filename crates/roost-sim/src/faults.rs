@@ -121,6 +121,12 @@ impl Sim {
         self.machines[id.0 as usize].starvation = times;
     }
 
+    /// Its driver loses this `share` of the time for which it wants to run, in slices of 5 to 30 ms.
+    /// Work must be charged for.
+    pub fn withhold(&mut self, id: NodeId, share: f64) {
+        self.machines[id.0 as usize].withheld = share;
+    }
+
     fn free_disk(&mut self, id: NodeId) {
         self.machines[id.0 as usize].slow_disk = None;
         self.machines[id.0 as usize].disk_hung = false;

@@ -21,7 +21,7 @@ use roost_core::{HoldUp, Node, Start, codec};
 use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
-use crate::cpu::{CpuCosts, Meter, Work};
+use crate::cpu::{CpuCosts, Meter, Work, slices_lost};
 use crate::dice::{ms, us};
 use crate::flaws::{Build, Flaw};
 use crate::reboots::Boot;
@@ -47,6 +47,8 @@ pub struct Machine {
     pub slow_disk: Option<Duration>,
     /// Its driver waits for a processor this many times as long as it runs.
     pub starvation: u32,
+    /// The share that its host withholds, of the time for which its driver wants to run.
+    pub withheld: f64,
     pub clock: Clock,
     /// `None` while it is off.
     pub boot: Option<Boot>,
@@ -189,6 +191,7 @@ impl Machine {
             disk_hung: false,
             slow_disk: None,
             starvation: 0,
+            withheld: 0.0,
             clock,
             boot: None,
             map,
@@ -428,7 +431,7 @@ impl Sim {
             work.hand_offs += self.post_parcels(id);
             self.post_keeper_job(id);
         }
-        let starvation = self.machines[id.0 as usize].starvation;
+        let Machine { starvation, withheld, .. } = self.machines[id.0 as usize];
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
         process.cadence.follow_sync(&process.node);
         let longest_us = if is_held { 2000 } else { 100 };
@@ -439,7 +442,10 @@ impl Sim {
         self.work += work;
         let round = self.cpu_costs.map(|costs| {
             let worked = costs.of_thread(&work);
-            HoldUp { worked, stalled: worked * starvation }
+            HoldUp {
+                worked,
+                stalled: worked * starvation + slices_lost(&mut self.dice, withheld, worked),
+            }
         });
         let took = round.map(|it| it.worked + it.stalled);
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));

@@ -23,6 +23,8 @@ const SITES_FOR_CONGESTION: usize = MEMBERS - 1;
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(250);
 /// Longer rounds may be long with packets, and pauses make those fewer.
 const LONGEST_ROUND_EXCUSED: Duration = Duration::from_millis(25);
+/// Nor may one long pause hide a full network for seconds afterwards.
+const LONGEST_STALL_EXCUSED: Duration = Duration::from_millis(50);
 /// An older round trip says nothing of the queue that there is now.
 const RECENT: Duration = Duration::from_secs(1);
 
@@ -61,7 +63,8 @@ impl QueueDelay {
         let (sites, least) = (lates.len(), lates[0]);
         if sites >= SITES_FOR_CONGESTION {
             // A round trip waits for two of this node's own rounds, which pauses would only add to.
-            let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
+            let worked = cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
+            let own = 2 * (worked + cx.overwork.longest_stall(now).min(LONGEST_STALL_EXCUSED));
             // A queue delays all. But pauses let it empty now and then, so after one most are enough.
             let timely = if cx.must_spare_network() { (sites - 1) / 2 } else { 0 };
             // The least is the oldest news of a queue that grows, and leaves out the peers' queues, in

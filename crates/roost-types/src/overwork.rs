@@ -36,10 +36,11 @@ impl HoldUp {
 
 #[derive(Clone, Default)]
 pub struct Overwork {
-    /// Fading sums over the hold-ups, and the most work in one of them. As of `noted_at`.
+    /// Fading sums over the hold-ups, and the most of each kind in one of them. As of `noted_at`.
     worked: Duration,
     stalled: Duration,
     longest: Duration,
+    longest_stall: Duration,
     noted_at: Instant,
     until: Instant,
 }
@@ -50,6 +51,7 @@ impl Overwork {
         self.worked = self.worked.mul_f64(kept) + hold_up.worked;
         self.stalled = self.stalled.mul_f64(kept) + hold_up.stalled;
         self.longest = self.longest.mul_f64(kept).max(hold_up.worked);
+        self.longest_stall = self.longest_stall.mul_f64(kept).max(hold_up.stalled);
         self.noted_at = now;
         // Each pause leaves a backlog, and the work on that must not excuse the pauses.
         if self.worked >= OVERWORKED_ABOVE.max(self.stalled / 2) {
@@ -64,6 +66,11 @@ impl Overwork {
     /// The longest that its own work has lately held the node up. As much may well follow.
     pub fn longest(&self, now: Instant) -> Duration {
         self.longest.mul_f64(self.kept(now))
+    }
+
+    /// The same of time that the node was not given.
+    pub fn longest_stall(&self, now: Instant) -> Duration {
+        self.longest_stall.mul_f64(self.kept(now))
     }
 
     fn kept(&self, now: Instant) -> f64 {

@@ -5,7 +5,7 @@
 //! more for the work that it does. So neither the busiest node nor one among equals is. A slow node
 //! limps: it gives up its shards and its clients. Safety does not depend on any of this.
 //!
-//! journal/slow-machines.md has the figures behind the limits.
+//! journal/slow-machines.md and journal/shared-hosts.md have the figures behind the limits.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,12 +19,16 @@ use roost_types::wire::LatenessReport;
 /// A write waits for several rounds, so this much costs it 2 ms or more.
 const HARMFUL: Duration = Duration::from_micros(500);
 const TIMES_AS_LATE: u32 = 4;
+/// Where hosts are shared, each in turn is that late for a few seconds. Handing over and back would cost
+/// more than such a spell, so it must last for this long, unless the node is far later still.
+const LONGEST_SPELL: Duration = Duration::from_secs(10);
+const FAR_LATER: u32 = 16;
 const TIMES_AS_STARVED: u32 = 2;
 /// A node that has given up its work makes short rounds, however starved. It stays slow while it
 /// waits for a processor as long as it has one.
 const STARVED_PERCENT: u32 = 100;
 
-/// It must be late in each of three spans in a row, so that no single stall or burst counts.
+/// It must be far later in each of three spans in a row, so that no single stall or burst counts.
 const SPANS: usize = 3;
 const REVIEWS_IN_A_SPAN: usize = 3;
 const REPORT_LASTS: Duration = Duration::from_secs(1);
@@ -43,6 +47,8 @@ pub(super) struct RoundLateness {
     /// Of each review, with the time that it covers. Newest first.
     reviews: VecDeque<(Stalls, Duration)>,
     neighbours: BTreeMap<NodeId, (LatenessReport, Instant)>,
+    /// The time for which it has been found late, less that for which it has not.
+    late_for: Duration,
     /// While it is slow: when it was last found so.
     ailed_at: Option<Instant>,
     /// How long it has to be well, or had to when it was last slow.
@@ -78,18 +84,24 @@ impl RoundLateness {
 
         let usual = self.usual(cx);
         let is_starved = usual.is_some_and(|(_, it)| starved_percent / TIMES_AS_STARVED > it);
-        let is_late =
-            |wait| usual.is_some_and(|(it, _)| wait >= HARMFUL && wait / TIMES_AS_LATE >= it);
-        let may_go = can_be_relieved && self.can_be_spared();
+        let is_late_by = |wait: Duration, times: u32| {
+            is_starved && usual.is_some_and(|(it, _)| wait >= HARMFUL && wait / times >= it)
+        };
+        let is_late = is_late_by(waits[0], TIMES_AS_LATE);
+        self.late_for = match is_late {
+            true => LONGEST_SPELL.min(self.late_for + span.min(REPORT_LASTS)),
+            false => self.late_for.saturating_sub(span),
+        };
+        let ails =
+            self.late_for >= LONGEST_SPELL || waits.iter().all(|&wait| is_late_by(wait, FAR_LATER));
+        let still_ails = is_late || is_starved && starved_percent >= STARVED_PERCENT;
         match self.ailed_at {
-            None if may_go && is_starved && waits.into_iter().all(is_late) => {
+            None if ails && can_be_relieved && self.can_be_spared() => {
                 let is_relapse = self.recovered_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
                 self.rest = if is_relapse { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
                 self.ailed_at = Some(now);
             }
-            Some(_) if is_starved && (is_late(waits[0]) || starved_percent >= STARVED_PERCENT) => {
-                self.ailed_at = Some(now);
-            }
+            Some(_) if still_ails => self.ailed_at = Some(now),
             Some(at) if now - at >= self.rest => {
                 (self.ailed_at, self.recovered_at) = (None, Some(now));
             }

@@ -103,6 +103,7 @@ mod runs;
 mod schedules;
 mod seeds;
 mod shard_threads;
+mod shared_hosts;
 mod shortcuts;
 mod shown_times;
 mod siblings;
