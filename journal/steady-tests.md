@@ -55,7 +55,7 @@ CI then refused a release's last commit, while its host withheld up to half of t
 | Failure | Cause | Change |
 |---|---|---|
 | An export after the time was set back was marked as lacking writes | [A bug](bugs/slow-export-calls-a-backup-behind.md) | Fixed, and the test is unchanged |
-| Three files of the shop's browser tests were ended at 180 s | Node 20 applies `--test-timeout` to a whole file. On a loaded machine the tests of each passed in 35 to 65 s together, and none hung. CI printed nothing of them | Each test has the limit that its file had, here and in the client and the on-sale. A file has 20 minutes |
+| Three files of the shop's browser tests were ended at 180 s | Node 20 applies `--test-timeout` to a whole file. CI's counts show that 20 of their 28 tests had passed by then. On a loaded machine each file's tests took 35 to 80 s together, and none hung in two runs | Each test has the limit that its file had, here and in the client and the on-sale. A file has 20 minutes |
 | The web stage took over 1,084 s | One file ran at a time, after the client's tests. The console's tests left their pages polling | Two files run at once, beside the client's tests, and those pages are closed. The page's tests took 248 s at a load of about 150 |
 | The test of missing files took 834 s | An export started a thread for each of its 1,100 calls to the folder, which is dearest on such a host. A slower machine also ships more logs to take away | The threads are reused. Of the logs that lie alike among a shard's bases and the exported times, it takes the first and the last |
 
@@ -63,10 +63,19 @@ By itself, the reuse of threads took five exports from 8.5 s to 2.1 s, at a load
 
 The two phases had 45 and 40 minutes. A quiet machine needs about 13 and 9, so four times that would have ended the first while the second had time to spare. Now the first must end by minute 60, and the second by minute 88.
 
+We then looked for the next test that would fail, and none did. Each set ran once, at a load of 70 to 340:
+
+| Tests | Conditions |
+|---|---|
+| All 415 of the command's clusters that need no other program, and 11 of PostgreSQL and the last release | Beside compilers, up to six at once |
+| All 205 of the node, and 24 of the sandbox | The same, three at once |
+| 72 that are new or changed, or share a file with one | All their processes stopped for 0.3 to 1.3 s, every 0.5 to 3 s |
+| 22 of backups and restores | Six at once on four shared cores |
+
 ## What is left
 
 The tests of two drains at once and of a call that crashes in any way each failed once at a load of over 400, and their logs were lost. They then passed 32 and 8 runs on a busy machine, the first mostly on one shared core. Their causes are unknown.
 
-Real nodes keep real time, and a gateway gives up after 4 s. A stall that long fails any test whose client does not retry. Retrying there would hide the errors that those tests look for, so we did not.
+Real nodes keep real time, and a gateway gives up after 4 s. A stall that long fails any test whose client does not retry. Retrying there would hide the errors that those tests look for, so we did not. Two limits are shorter. A node gives the ledger 2 s before it refuses a token for good, and a command gives a node 3 s.
 
 A stage that hangs is now stopped and named. The limits are for whole phases, since limits for single stages add up along a chain of builds, to more than CI allows.
