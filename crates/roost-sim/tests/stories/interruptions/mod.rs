@@ -1,6 +1,7 @@
 //! An object that cannot take calls loses nothing by it, and a put-back leaves it whole.
 
 mod app;
+mod callbacks;
 mod crossings;
 mod deadlines;
 mod deletes;
