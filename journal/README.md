@@ -114,6 +114,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | **Correctness** | |
 | [the-last-four-losses](the-last-four-losses.md) | Results are recorded, receivers tell their askers, and a node proves its answer by an echo |
 | [closing](closing.md) | A deadline waits for unfinished work |
+| [expiry-and-outages](expiry-and-outages.md) | An expiry counts only the time in which its object could take a write |
 | [interruptions](interruptions.md) | An object that cannot take calls loses nothing by it, and one table has the fate of each kind of row |
 | [streaks](streaks.md) | A restart with no reboot needs no audit, and the hole that its review found |
 | [an-operators-word](an-operators-word.md) | Time that no clock measured needs an operator's word |

@@ -7,5 +7,5 @@ Found by a model tester, on real processes of 0.5.0. The rule is in [interruptio
 - **Fix.** The first write that the owner turns away is noted in the tail of the last write's row. If that came before the expiry, the object then gets a whole span more. While its class's migration is known to fail, it stays owed one.
 - **Dropped.** Renewing at each refusal: a log entry for each, and a client that backs off still loses. Adding only the time since the refusal: that may be shorter than the client's period. Never expiring an unmigrated object: one that nobody calls again would stay for good.
 - **Cost.** One log entry for each span in which an object refuses writes, and a byte in the row. An object may last a span longer than the refused write would have made it.
-- **Left.** An owner cannot count what never reaches it: an outage, or a shut tenant. Nor does it know when a block ends, so a client that stops trying has one span.
+- **Left.** [Outages and a shut tenant](outage-lets-object-expire.md) came later. An owner does not know when a block ends, so a client that stops trying has one span.
 - **Tests.** The last four in `interruptions::deadlines`.

@@ -25,7 +25,7 @@ use super::migration::{MigrationState, Migrations};
 use super::node_shared::NodeShared;
 use super::object::{
     Agreement, Alarms, Conversions, InstanceId, LastLeap, Life, LifespanSweep, Object, Objects,
-    RunQueue, save, save_with,
+    OutageRecord, RunQueue, save, save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, FirstWait, OldAskSearch, OldTimerSearch, TaskState, Tasks};
@@ -67,6 +67,7 @@ pub(super) struct LeaderState {
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
     last_leap: LastLeap,
+    outages: OutageRecord,
     /// When the last flush was and what it saw of the log, unless something has happened since.
     flushed: Option<(Instant, LogState)>,
     /// No turn starts until [`may_start_work`] holds again.
@@ -124,6 +125,7 @@ impl LeaderState {
             results_in_handover: Vec::new(),
             last_wall: now.wall,
             last_leap: LastLeap::load(log),
+            outages: OutageRecord::load(log),
             flushed: None,
             log_full: false,
         }
@@ -259,6 +261,7 @@ impl<'t> Owner<'t> {
             state.alarms.rewind();
         }
         state.last_leap.review(&mut txn);
+        state.outages.review(&mut txn);
         state.lifespans.review(&mut txn, agreed);
         // The new code may run what the old could not.
         if txn.review_deploy() {
@@ -310,6 +313,7 @@ impl<'t> Owner<'t> {
         object.review_class(&mut self.txn);
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
         self.state.lifespans.inform(&mut object);
+        self.state.outages.apply(&mut object, self.txn.cx.now.wall);
         self.state.conversions.review(&mut object);
         let result = work(self, &mut object);
         self.state.conversions.review(&mut object);

@@ -59,5 +59,5 @@ pub(crate) fn expiry(
     space: &impl Rows,
 ) -> Option<Timestamp> {
     let span = Code::of(classes, object).class()?.expire_after?;
-    header.expires_at(LastWrite::of(header, space).at, span)
+    header.expires_at(LastWrite::of(header, space).counts_from(), span)
 }

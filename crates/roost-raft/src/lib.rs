@@ -74,7 +74,7 @@ pub use self::host::{AbandonedWrites, RaftOutputs, ShardEvent};
 use self::host::{Hub, Peers};
 pub use self::joining::Joining;
 use self::leader::Leadership;
-pub use self::leader::{Leader, ReadBarrier, Withheld};
+pub use self::leader::{Downtime, Leader, ReadBarrier, Withheld};
 use self::lending::{Borrower, LeaderSummary, Loan};
 pub use self::lending::{LedShards, RaftParcel, RaftReport, RunnerId};
 pub use self::log::founding_preamble;
@@ -151,6 +151,7 @@ impl Shards {
             forked: None,
             stop: None,
         };
+        shards.hub.view.stopped_at = restored.time.map(|note| note.time);
         shards.resume_mapped(cx);
         if let Some(shard) = shards.unmapped.keys().next() {
             tracing::warn!(%shard, "the configuration is older than the data, and waits for news");

@@ -28,7 +28,10 @@ const ON_TIME_MS: u64 = 250;
 #[derive(Default)]
 pub struct Errands {
     started: usize,
-    probes: Vec<(ClientId, ObjectKey)>,
+    /// Each with its errand's number.
+    probes: Vec<(ClientId, usize)>,
+    /// So many had been started when some shard was last seen not to serve. That puts an expiry off.
+    started_before_outage: usize,
     /// Those that the audit has seen to be gone.
     erased: BTreeSet<String>,
 }
@@ -121,7 +124,8 @@ impl Errands {
             begin(sim, &errand_key(self.started), Errand::CALL.start(steps, within_ms));
             self.started += 1;
         }
-        let recent = errand_key(self.started.saturating_sub(sim.dice.usize(1..20)));
+        let number = self.started.saturating_sub(sim.dice.usize(1..20));
+        let recent = errand_key(number);
         match sim.dice.u8(..10) {
             0 => {
                 let gateway = sim.any_gateway();
@@ -130,19 +134,24 @@ impl Errands {
             1 | 2 => {
                 begin(sim, &object_key(Witness::NAME, WITNESS), Witness::CALL.visit(recent.id()));
             }
-            _ => self.probes.push((begin(sim, &recent, Errand::CALL.probe()), recent)),
+            _ => self.probes.push((begin(sim, &recent, Errand::CALL.probe()), number)),
         }
     }
 
     fn take_answers(&mut self, sim: &mut Sim) {
-        self.probes.retain(|(client, errand)| {
-            let Some(end) = sim.poll(*client) else { return true };
+        if sim.health().is_err() {
+            self.started_before_outage = self.started;
+        }
+        self.probes.retain(|&(client, number)| {
+            let Some(end) = sim.poll(client) else { return true };
             if let Some(answer) = end.and_then(|it| it.answer.ok()) {
                 let json = answer.result.expect("it refuses nothing");
                 let passed: Option<PassedEnd> = serde_json::from_slice(&json).expect("its type");
                 // If the time is put back after a jump, an object's expiry counts anew.
                 let has_jumped = sim.tally.get("fault: clock jumped by hours or days") > 0;
-                let passed = passed.filter(|it| *it == PassedEnd::Deadline || !has_jumped);
+                let may_last_longer = has_jumped || number < self.started_before_outage;
+                let passed = passed.filter(|it| *it == PassedEnd::Deadline || !may_last_longer);
+                let errand = errand_key(number);
                 assert_eq!(passed, None, "{errand:?} answered a call after its deadline");
                 sim.tally.note("errands probed");
             }

@@ -246,6 +246,11 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
         let refused_here = object.last_write.refused_since;
         object.last_write = LastWrite::of(&exported, &tasks.txn.space(&object.space));
         object.last_write.refused_since = object.last_write.refused_since.or(refused_here);
+        // Nobody could write to it between the old cluster's end and now.
+        let (map, now) = (&tasks.txn.cx.map, tasks.txn.cx.now.wall);
+        if let Some(since) = map.restored(object.key.tenant()).and_then(Restored::since) {
+            object.discount((since.max(page.time), now));
+        }
         tasks.adopt_failed_work(object);
         begin_life(tasks.txn, object);
     }

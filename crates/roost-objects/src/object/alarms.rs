@@ -120,7 +120,7 @@ fn keep_time_running(txn: &mut Txn<'_>, Object { key, header, last_write, .. }: 
         txn.cx.counters.objects_ahead += 1;
         header.convergence = convergence;
         // Wrong clocks may have made the time since the last write look longer than it was.
-        last_write.at = header.time;
+        last_write.renew(header.time);
     } else if header.convergence.is_over(now) {
         header.convergence = Convergence::default();
     }

@@ -96,6 +96,6 @@ impl Object {
     /// class is here, which may then give the object longer.
     pub(super) fn expiry_without_class(&self) -> Option<Timestamp> {
         let span = self.last_write.span.filter(|&span| span != FOR_EVER && self.lacks_class())?;
-        self.header.expires_at(self.last_write.at, span)
+        self.header.expires_at(self.last_write.counts_from(), span)
     }
 }

@@ -13,6 +13,7 @@ mod conversion;
 mod leap;
 mod lifespans;
 mod mail_queue;
+mod outages;
 mod precedence;
 mod rate;
 mod receipts;
@@ -42,6 +43,7 @@ pub use self::conversion::{
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
+pub use self::outages::OutageRecord;
 pub use self::precedence::Precedence;
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
@@ -250,7 +252,7 @@ impl Object {
     /// Makes its expiry count from `time`.
     fn renew(&mut self, time: Timestamp) {
         self.header.time = self.header.time.max(time);
-        self.last_write.at = self.header.time;
+        self.last_write.renew(self.header.time);
     }
 
     /// A write gives the object this build's span, which needs no record once every node has it.
@@ -324,7 +326,8 @@ impl Object {
             ))),
             _ => writers,
         };
-        self.header.expires_at(at, self.rollout.span(self.expire_after, written, writers)?)
+        let span = self.rollout.span(self.expire_after, written, writers)?;
+        self.header.expires_at(self.last_write.counts_from(), span)
     }
 
     pub fn keys_expire_at(&self) -> Option<Timestamp> {

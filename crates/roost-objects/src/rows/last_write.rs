@@ -5,7 +5,8 @@
 //! version that it is about, so a write by a build that does not keep the row makes it void. The
 //! clock then stands in, which is never too early, and the span is unknown.
 //!
-//! The row's tail says since when writes have been turned away, if any has been.
+//! The row's tail says since when writes have been turned away, if any has been, and how much of the
+//! time since the write does not count.
 
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ use super::layout::{LAST_WRITE_ROW, decode_with_tail};
 
 pub type LastWriteRow = (Version, Timestamp, Option<Duration>);
 
-type RowAndTail = (LastWriteRow, Option<Timestamp>);
+type LastWriteTail = (Option<Timestamp>, Duration);
+type RowAndTail = (LastWriteRow, LastWriteTail);
 
 #[derive(Clone, Copy, Default)]
 pub struct LastWrite {
@@ -28,31 +30,45 @@ pub struct LastWrite {
     pub span: Option<Duration>,
     /// When the owner first turned a later write away, in the object's time.
     pub refused_since: Option<Timestamp>,
+    /// The outages since. They are kept apart from `at`, which also says whose span the object has.
+    pub uncounted: Duration,
     stored: Option<RowAndTail>,
 }
 
 impl LastWrite {
     pub fn of(header: &Header, space: &impl Rows) -> Self {
         let stored = space.get(LAST_WRITE_ROW).map(|it| decode_with_tail(&it));
-        let (at, span, refused_since) = stored_write(stored, header);
-        Self { at, span, refused_since, stored }
+        let (at, span, (refused_since, uncounted)) = stored_write(stored, header);
+        Self { at, span, refused_since, uncounted, stored }
+    }
+
+    /// Where its span begins.
+    pub fn counts_from(&self) -> Timestamp {
+        self.at + self.uncounted
+    }
+
+    pub fn renew(&mut self, at: Timestamp) {
+        (self.at, self.uncounted) = (at, Duration::ZERO);
     }
 
     /// `Some` if `header` would be saved with a wrong time or span otherwise. The caller must write it.
     pub fn row_to_save(&mut self, header: &Header) -> Option<&RowAndTail> {
-        if stored_write(self.stored, header) == (self.at, self.span, self.refused_since) {
+        let tail = (self.refused_since, self.uncounted);
+        if stored_write(self.stored, header) == (self.at, self.span, tail) {
             return None;
         }
-        Some(self.stored.insert(((header.version, self.at, self.span), self.refused_since)))
+        Some(self.stored.insert(((header.version, self.at, self.span), tail)))
     }
 }
 
 fn stored_write(
     row: Option<RowAndTail>,
     header: &Header,
-) -> (Timestamp, Option<Duration>, Option<Timestamp>) {
+) -> (Timestamp, Option<Duration>, LastWriteTail) {
     let row = row.filter(|&((version, ..), _)| version == header.version);
-    row.map_or((header.time, None, None), |((_, at, span), refused)| (at, span, refused))
+    row.map_or((header.time, None, LastWriteTail::default()), |((_, at, span), tail)| {
+        (at, span, tail)
+    })
 }
 
 #[cfg(test)]
@@ -61,11 +77,11 @@ mod tests {
 
     #[test]
     fn a_write_by_a_build_that_does_not_keep_the_row_makes_it_void() {
-        let span = Some(Duration::from_secs(3));
-        let row = Some(((Version(4), Timestamp(10), span), None));
+        let (span, tail) = (Some(Duration::from_secs(3)), LastWriteTail::default());
+        let row = Some(((Version(4), Timestamp(10), span), tail));
         let header = |version| Header { version, time: Timestamp(99), ..Header::default() };
-        assert_eq!(stored_write(row, &header(Version(4))), (Timestamp(10), span, None));
-        assert_eq!(stored_write(row, &header(Version(5))), (Timestamp(99), None, None));
-        assert_eq!(stored_write(None, &header(Version(4))), (Timestamp(99), None, None));
+        assert_eq!(stored_write(row, &header(Version(4))), (Timestamp(10), span, tail));
+        assert_eq!(stored_write(row, &header(Version(5))), (Timestamp(99), None, tail));
+        assert_eq!(stored_write(None, &header(Version(4))), (Timestamp(99), None, tail));
     }
 }

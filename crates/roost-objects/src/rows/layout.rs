@@ -169,6 +169,7 @@ pub static VERSION_FLOOR: Space = space(b"V");
 pub static FAILING_OBJECTS: Space = space(b"X");
 
 /// The empty key: about when an alarm was last set. `leap`: where the time last leapt forward to.
+/// `out` and a tenant, or none for the whole shard: when it served no client.
 pub static LAST_ALARM_SET: Space = space(b"T");
 
 /// The empty key: each class's `expire_after`, as far as the nodes have agreed on it.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::{Condition, Leader, RollCall, Withheld};
+use roost_raft::{Condition, Downtime, Leader, RollCall, Withheld};
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::cluster::Slot;
@@ -206,6 +206,10 @@ impl<'a> Txn<'a> {
 
     pub fn try_read_shortcut(&mut self, gateway: NodeId) -> Option<(RollCall, Condition)> {
         self.log.try_read_shortcut(self.cx, gateway)
+    }
+
+    pub fn downtime(&mut self) -> Option<Downtime> {
+        self.log.downtime(self.cx)
     }
 
     pub fn call_roll(&mut self) -> RollCall {

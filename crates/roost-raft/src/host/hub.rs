@@ -28,6 +28,7 @@ impl Hub {
         let view = HostView {
             me,
             started,
+            stopped_at: None,
             draining: false,
             awaits_admission: false,
             stopping: false,

@@ -13,7 +13,7 @@ mod stalls;
 
 use roost_storage::{Room, Storage};
 use roost_types::ids::NodeId;
-use roost_types::time::Instant;
+use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::raft::PromiseLength;
 
 pub use self::batch::RaftOutputs;
@@ -34,6 +34,8 @@ pub struct Host<'a> {
 pub struct HostView {
     pub me: NodeId,
     pub started: Instant,
+    /// The last time that an earlier start has noted.
+    pub stopped_at: Option<Timestamp>,
     /// The node is about to be stopped, and hands over whatever it leads.
     pub draining: bool,
     /// It holds every turn back until the ledger has admitted its new build.

@@ -9,7 +9,7 @@ use roost_types::ids::{LogIndex, NodeId, ShardId, SiteId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{Condition, LogEntry, QUORUM};
 
-use super::{Leadership, Withheld};
+use super::{Downtime, Leadership, Withheld};
 use crate::host::{Host, Peers};
 use crate::member::{Member, Service};
 use crate::membership::Confinement;
@@ -69,6 +69,12 @@ impl<'a> Leader<'a> {
 
     pub fn withheld(&self) -> Option<Withheld> {
         self.leadership.withheld
+    }
+
+    /// The last time for which the shard served nobody, unless another leader has ended that.
+    pub fn downtime(&mut self, cx: &Context) -> Option<Downtime> {
+        self.leadership.note_if_serving(cx);
+        self.leadership.downtime.latest(cx.now)
     }
 
     /// Whether another member knows that the shard needs no audit.

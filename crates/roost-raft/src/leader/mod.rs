@@ -3,6 +3,7 @@
 //! A [`Leadership`] puts the parts of [replication](super::replication) and of
 //! [membership](super::membership) in order. The owner of the shard's objects sees it as a [`Leader`].
 
+mod downtime;
 mod handle;
 mod handover;
 mod siting;
@@ -19,6 +20,7 @@ use roost_types::wire::raft::{
     PromiseLength, QUORUM, Rpc, SenderInfo,
 };
 
+pub use self::downtime::{Downtime, DowntimeWatch};
 pub use self::handle::{Leader, ReadBarrier};
 use self::handover::Handover;
 pub use self::handover::HandoverBackoff;
@@ -68,6 +70,8 @@ pub struct Leadership {
     shortcuts: Shortcuts,
     lease: Lease,
     withheld: Option<Withheld>,
+    /// The replica's, for as long as it leads.
+    pub downtime: DowntimeWatch,
     /// Those that kept its audit waiting, when it last asked.
     awaited_shards: Vec<ShardId>,
     /// A follower has said so.
@@ -272,6 +276,12 @@ impl Leadership {
         if is_supported { Ok(()) } else { Err(StepDown::because("too few members answer")) }
     }
 
+    fn note_if_serving(&mut self, cx: &Context) {
+        if self.lease.is_held(cx.now.instant) && self.withheld.is_none() {
+            self.downtime.on_serving(cx.now);
+        }
+    }
+
     /// Ends the batch: seals the open entry, reviews the members and the lead, and sends.
     pub fn flush(
         &mut self,
@@ -281,6 +291,7 @@ impl Leadership {
         backoff: &mut HandoverBackoff,
         mut due: DueTimers,
     ) -> Result<(), StepDown> {
+        self.note_if_serving(cx);
         if self.idle_until.is_some() {
             return Ok(());
         }

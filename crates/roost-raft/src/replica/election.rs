@@ -284,6 +284,7 @@ impl Replica {
                 let promise = self.voter.last_promise();
                 let mut leadership =
                     Leadership::begin(cx, host, &mut self.member, mandate, promise);
+                leadership.downtime = self.downtime;
                 leadership.expect_first_answers_within(campaign.time_taken());
                 self.role = Role::Leading(Box::new(leadership));
             }
@@ -320,6 +321,7 @@ impl Replica {
     pub(super) fn step_down(&mut self, cx: &Context, host: &mut Host<'_>, step: StepDown) {
         if let Role::Leading(leadership) = &self.role {
             leadership.end(host, &self.member, step);
+            self.downtime = leadership.downtime;
             self.voter.on_release(self.member.state.term());
             self.await_successor(cx, step.successor, None);
         }

@@ -14,7 +14,7 @@ use roost_types::wire::raft::{AppendEntries, Holding, RaftMessage, Rpc, SenderIn
 
 use crate::election::{Campaign, EarlyPreVotes, ElectionTimer, Voter};
 use crate::host::{Host, HostView, Observation};
-use crate::leader::{HandoverBackoff, Leader, Leadership, StepDown, Withheld};
+use crate::leader::{DowntimeWatch, HandoverBackoff, Leader, Leadership, StepDown, Withheld};
 use crate::log::{PersistentState, StateChange, StopReceipts};
 use crate::member::Member;
 use crate::replication::{DueTimers, Follower};
@@ -29,6 +29,8 @@ pub struct Replica {
     /// When it entered this term, until it has seen that synced.
     syncs_term_since: Option<Instant>,
     handover_backoff: HandoverBackoff,
+    /// While it leads, its leadership has this.
+    downtime: DowntimeWatch,
     /// The members whose last vote said that their disk was lost. Only the status uses it.
     blank_members: BTreeSet<NodeId>,
 }
@@ -59,6 +61,9 @@ impl Replica {
             early: EarlyPreVotes::default(),
             syncs_term_since: None,
             handover_backoff: HandoverBackoff::default(),
+            downtime: view
+                .stopped_at
+                .map_or(DowntimeWatch::served_at(cx.now.instant), DowntimeWatch::stopped_at),
             blank_members: BTreeSet::new(),
         }
     }
@@ -163,6 +168,9 @@ impl Replica {
         }
         self.timer.on_leader(self.voter.promise(term, cx.now.instant, append.promise));
         self.early.forget();
+        if append.serves {
+            self.downtime = DowntimeWatch::served_at(from.arrived);
+        }
         self.member.remember_if_empty(cx, host);
         if let Role::Following(follower) = &mut self.role
             && self.member.may_take(cx, host, &append.kind)

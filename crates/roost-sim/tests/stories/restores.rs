@@ -254,12 +254,19 @@ fn an_import_does_not_start_an_objects_expiry_anew() {
     let (mut sim, cart) = (Sim::new(Seed(7)), object_key("cart", "ann"));
     let gateway = sim.node("nyc1");
     write(&mut sim, gateway, &cart, "add", json!({"item": "poster", "qty": 1}));
-    let backup = sim.export();
+    let hours = |count: i64| count * 3_600_000;
+    sim.set_time(hours(29 * 24));
+    let mut backup = sim.export();
+    // The simulator dates it by the true time.
+    backup.time = backup.time + Duration::from_hours(29 * 24);
 
     let mut sim = successor(sim, Duration::from_hours(31 * 24));
     // Simulated nodes agree on their spans only after a deploy. Real ones do at each start.
     crate::failed_work::deploy(&mut sim, larkspur::app());
     assert_eq!(sim.import(&backup), 1);
+    sim.set_time(hours(23));
+    assert!(inspect(&mut sim, &cart).exists, "it had a day left at the export");
+    sim.set_time(hours(25));
     sim.run_for(secs(20));
     assert!(!inspect(&mut sim, &cart).exists, "it is back for another 30 days");
 }

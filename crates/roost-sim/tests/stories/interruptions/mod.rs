@@ -6,6 +6,7 @@ mod crossings;
 mod deadlines;
 mod deletes;
 mod later_refusals;
+mod outages;
 mod put_backs;
 
 use std::sync::Arc;

@@ -189,9 +189,10 @@ fn a_restored_object_expires_an_hour_after_its_last_write_and_not_its_last_refus
         sim.run_for(secs(90));
         guess_wrong(&mut sim, 1);
         let backup = sim.export();
-        let mut sim = sim.into_successor(&roost_sim::metros(&[5, 5]), secs(minutes_later * 60));
+        let mut sim = sim.into_successor(&roost_sim::metros(&[5, 5]), secs(600));
         deploy(&mut sim, App::new().with_class::<HourCode>());
         assert_eq!(sim.import(&backup), 1);
+        sim.set_time(minutes_later * 60_000);
         sim.run_for(secs(3));
         assert_eq!(secret(&mut sim), expected);
     }

@@ -239,13 +239,10 @@ fn a_delete_waits_for_the_work_that_a_message_gave_to_a_spinning_timer() {
 }
 
 #[test]
-fn an_outage_rings_no_timer_that_was_due_after_the_expiry() {
+fn a_leap_of_the_time_rings_no_timer_that_was_due_after_the_expiry() {
     let mut sim = cluster();
     call(&mut sim, DESK, "remind");
-    sim.nodes().for_each(|id| sim.crash(id));
-    sim.run_for(secs(3620));
-    sim.nodes().for_each(|id| sim.restart(id));
-    sim.wait_until_healthy();
+    sim.set_time(3_620_000);
     assert_eq!(notes(&mut sim, DESK), json!([]));
     sim.run_for(secs(1));
     assert_eq!(notes(&mut sim, CLERK), json!([]));
