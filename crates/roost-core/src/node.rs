@@ -339,6 +339,10 @@ impl Node {
         self.cx.advance(now);
         self.shards.tick(&mut self.cx);
         self.router.tick(&mut self.cx, &mut self.out, &self.shards);
+        for (arrival, read) in self.router.take_reads_for_copies() {
+            let refused = self.snapshots.on_request(&self.cx, arrival, read);
+            assert!(refused.is_none(), "only snapshot reads go back to the copies");
+        }
         self.settle();
         self.step_own_runner(now, |runner| runner.catch_up(now));
         let mut outputs = OwnerOutputs::default();

@@ -59,6 +59,9 @@ const MAX_LARGE_BYTES: usize = 2 * MAX_BYTES;
 pub(super) struct Gateway {
     pub locations: Locations,
     pub windows: Windows,
+    /// Snapshot reads that a failover held up, each with its client and its arrival. A session that
+    /// had just written was ahead of every copy meanwhile, and the next owner could not run them all.
+    pub reads_for_copies: Vec<((ClientId, Instant), Request)>,
     requests: RequestTable,
     rechecks: Rechecks,
     /// Of all the requests, and of the large ones among them.
@@ -87,6 +90,7 @@ impl Gateway {
             skews: Map::default(),
             retries: Map::default(),
             windows: Windows::default(),
+            reads_for_copies: Vec::new(),
         }
     }
 
@@ -258,9 +262,14 @@ impl Gateway {
         while let Some((id, is_passing)) = self.windows.release() {
             let Some(mut pending) = self.requests.take(id) else { continue };
             pending.is_passing = is_passing;
-            match pending.deadline <= now {
-                true => self.give_up(cx, out, pending),
-                false => self.send(cx, out, shards, dispatcher, id, pending),
+            if pending.deadline <= now {
+                self.give_up(cx, out, pending);
+            } else if pending.was_resumed && pending.is_for_a_copy() {
+                self.forget(&mut pending);
+                let arrival = (pending.client, pending.deadline - DEADLINE);
+                self.reads_for_copies.push((arrival, pending.request));
+            } else {
+                self.send(cx, out, shards, dispatcher, id, pending);
             }
         }
     }
@@ -344,7 +353,8 @@ impl Gateway {
         let shard = location.map_or_else(registrar, |at| at.shard);
         pending.shard = shard;
         if pending.stage == Stage::Resumed {
-            self.windows.resume(cx, id, &mut pending);
+            pending.was_resumed = true;
+            self.windows.resume(cx, id, pending.deadline - DEADLINE, &mut pending);
             return self.requests.wait(cx, id, pending, Stage::Held, DEADLINE);
         }
         if pending.is_untried()
@@ -540,12 +550,17 @@ impl Gateway {
         if let Some((_, waited)) = pending.postponed {
             response.timing.wait += waited;
         }
-        self.windows.leave(&mut pending);
+        self.forget(&mut pending);
+        out.respond(pending.client, response);
+    }
+
+    /// Gives back the room that the request took.
+    fn forget(&mut self, pending: &mut PendingRequest) {
+        self.windows.leave(pending);
         self.bytes -= pending.bytes();
         if is_large(&pending.request) {
             self.large.remove(&pending.request);
         }
-        out.respond(pending.client, response);
     }
 }
 

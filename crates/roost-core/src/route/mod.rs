@@ -275,6 +275,11 @@ impl Router {
         self.gateway.tick(cx, out, shards, &mut self.dispatcher);
     }
 
+    /// Snapshot reads that are to try the copies again. The gateway will not respond to them.
+    pub fn take_reads_for_copies(&mut self) -> Vec<((ClientId, Instant), Request)> {
+        std::mem::take(&mut self.gateway.reads_for_copies)
+    }
+
     /// It leaves in the next flush.
     pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
         self.dispatcher.links.replicate(peer, message);

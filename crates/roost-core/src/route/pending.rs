@@ -34,6 +34,7 @@ pub(super) struct PendingRequest {
     pub in_flight: Option<(ShardId, Instant)>,
     /// It took that place ahead of held calls, or as it was resumed.
     pub is_passing: bool,
+    pub was_resumed: bool,
     /// The holder that the last try went by. Then `shard` is the registrar, and only a guess.
     pub holder: Option<NodeId>,
     /// The last holder that any try went by. Its hint may have been wrong, so later tries go to the
@@ -91,6 +92,7 @@ impl PendingRequest {
             shard: ShardId::default(),
             in_flight: None,
             is_passing: false,
+            was_resumed: false,
             holder: None,
             tried_holder: None,
             setbacks: 0,
@@ -103,6 +105,11 @@ impl PendingRequest {
             tries: 0,
             open: 0,
         }
+    }
+
+    /// Whether a copy may answer it. A watch polls only to hear from the owner.
+    pub fn is_for_a_copy(&self) -> bool {
+        matches!(self.request.operation, Operation::SnapshotRead { .. }) && !self.client.is_poll()
     }
 
     /// The next try, unless they have run out. `first` names the request's first try, and `fresh`

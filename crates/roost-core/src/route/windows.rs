@@ -36,9 +36,10 @@ const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
 const CATCHES_UP_FOR: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_IN_CATCH_UP: Duration = Duration::from_secs(1);
 const SHED_EVERY: Duration = Duration::from_millis(10);
-/// The calls that a gateway resumes in a second, if none meets a queue. It is twice its peak, so they
-/// clear in half the time that they took to gather.
-const RESUMED_PER_SECOND: f32 = 16_000.0;
+/// Resumed calls leave this many times as quickly as they gathered, if none meets a queue.
+const RESUMED_SPEED_UP: f32 = 2.0;
+/// And a gateway resumes at least this many in a second, for all shards together.
+const LEAST_RESUMED_PER_SECOND: f32 = 16_000.0;
 /// What a write takes beyond the network.
 const WORK: Duration = Duration::from_millis(1);
 
@@ -60,6 +61,8 @@ struct Limit {
     unseen: Option<(Duration, Instant)>,
     /// They go first and are never shed, since some may have been applied.
     resumed: VecDeque<u64>,
+    /// When the first of them arrived, and the places at which they leave quickly enough.
+    gathered: (Instant, u32),
     held: HeldCalls,
     holds_since: Instant,
     shedder: Shedder<Instant>,
@@ -67,7 +70,8 @@ struct Limit {
 }
 
 enum Grant {
-    /// The shard has not said that it is behind. Resumed calls have so many places, and others need none.
+    /// The shard has not said that it is behind. Resumed calls have at least so many places, and others
+    /// need none.
     Starting(u32),
     Window(Window<Instant>),
     /// The limit goes once its calls have left.
@@ -151,19 +155,30 @@ impl Windows {
         limit.held.push(now, id, &pending.request);
     }
 
-    /// For a call that a failure has held up.
-    pub fn resume(&mut self, cx: &Context, id: u64, pending: &mut PendingRequest) {
+    /// For a call that a failure has held up since it `arrived`. The oldest comes first.
+    pub fn resume(
+        &mut self,
+        cx: &Context,
+        id: u64,
+        arrived: Instant,
+        pending: &mut PendingRequest,
+    ) {
         self.leave(pending);
         let (now, shard) = (cx.now.instant, pending.shard);
         let limit = self.limits.entry(shard).or_insert_with(|| Limit::new(now));
+        let since = if limit.resumed.is_empty() { arrived } else { limit.gathered.0 };
         limit.resumed.push_back(id);
+        let write = write_time(cx, shard);
+        let each_write =
+            limit.resumed.len() as f32 * write.div_duration_f32(write.max(now - since));
+        limit.gathered = (since, (RESUMED_SPEED_UP * each_write) as u32);
         if !matches!(limit.grant, Grant::Lifted) {
             return;
         }
         (limit.grant, limit.told) = (Grant::Starting(0), now);
         let is_starting = |limit: &Limit| matches!(limit.grant, Grant::Starting(_));
-        let each =
-            RESUMED_PER_SECOND / self.limits.values().filter(|it| is_starting(it)).count() as f32;
+        let each = LEAST_RESUMED_PER_SECOND
+            / self.limits.values().filter(|it| is_starting(it)).count() as f32;
         for (&shard, limit) in self.limits.iter_mut().filter(|(_, it)| is_starting(it)) {
             limit.grant =
                 Grant::Starting((each * write_time(cx, shard).as_secs_f32()).ceil() as u32);
@@ -269,6 +284,7 @@ impl Limit {
             held_since_told: 0,
             unseen: None,
             resumed: VecDeque::new(),
+            gathered: (now, 0),
             held: HeldCalls::default(),
             holds_since: now,
             shedder: Shedder::default(),
@@ -284,7 +300,7 @@ impl Limit {
     fn room(&self, places: &Places, shard: ShardId) -> (bool, bool) {
         let in_flight = places.in_flight(shard);
         match &self.grant {
-            Grant::Starting(most) => (places.passing(shard) < *most, true),
+            Grant::Starting(most) => (places.passing(shard) < self.gathered.1.max(*most), true),
             Grant::Window(window) => (window.has_room(in_flight), window.has_room(in_flight)),
             Grant::Lifted => (true, true),
         }

@@ -29,7 +29,7 @@ const KEEP_WARM: Duration = Duration::from_secs(5);
 /// With each renewal, the leader is told of this many objects that were read here.
 const MAX_REPORTED: usize = 128;
 
-/// A shard is busy if, between two renewals, its rows advance this often: every 8 ms, so that a wait
+/// A shard is busy as soon as its rows have advanced this often since a renewal: every 8 ms, so that a wait
 /// takes about as long as the owner would. It also is if twice as many reads are ahead, since a leader
 /// that has slowed down under them must not be sent them again.
 const BUSY_FROM: u32 = 50;
@@ -132,6 +132,13 @@ impl Members {
             let applied = shards.applied(shard);
             let has_advanced = std::mem::replace(&mut warm.applied, applied) != applied;
             warm.advances += u32::from(has_advanced);
+            let was_busy = warm.is_busy;
+            let has_been_busy =
+                warm.advances.max(warm.reads_ahead / 2) >= BUSY_FROM && warm.advances > 0;
+            warm.is_busy |= has_been_busy;
+            if warm.is_busy && !was_busy {
+                views.set_busy(shard, true);
+            }
             if has_advanced && warm.is_busy {
                 views.on_advance();
             }
@@ -141,8 +148,7 @@ impl Members {
             if !is_warm {
                 views.set_busy(shard, false);
             } else if warm.renew_at <= now {
-                warm.is_busy =
-                    warm.advances.max(warm.reads_ahead / 2) >= BUSY_FROM && warm.advances > 0;
+                warm.is_busy = has_been_busy;
                 (warm.advances, warm.reads_ahead) = (0, 0);
                 views.set_busy(shard, warm.is_busy);
                 warm.renew_at = next_renewal(cx, shard, false);

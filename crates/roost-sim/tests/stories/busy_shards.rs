@@ -11,11 +11,12 @@ use crate::{put, time_to_put};
 
 const OBJECTS_PER_SITE: usize = 24;
 
-/// Calls the registers of some sites in turn, one each millisecond, and times the answers.
+/// Calls the registers of some sites in turn, at first one each millisecond, and times the answers.
 struct Load {
     registers: Vec<Object>,
     gateways: Vec<NodeId>,
     only_reads: bool,
+    each_ms: usize,
     sent: usize,
     waiting: Vec<(ClientId, Duration)>,
     waits: Vec<Duration>,
@@ -34,7 +35,8 @@ impl Load {
         }
         let gateways = gateways.iter().map(|site| sim.node(site)).collect();
         let (waiting, waits) = Default::default();
-        let mut load = Self { registers, gateways, only_reads: false, sent: 0, waiting, waits };
+        let mut load =
+            Self { registers, gateways, only_reads: false, each_ms: 1, sent: 0, waiting, waits };
         load.run_for(sim, secs(2));
         load.waits.clear();
         load
@@ -42,12 +44,14 @@ impl Load {
 
     fn run_for(&mut self, sim: &mut Sim, span: Duration) {
         for _ in 0..span.as_millis() {
-            self.sent += 1;
-            let register = &self.registers[self.sent % self.registers.len()];
-            let gateway = self.gateways[self.sent / self.registers.len() % self.gateways.len()];
-            let write = Call::Put { value: self.sent as u64 };
-            let call = if self.only_reads { Call::Get } else { write };
-            self.waiting.push((sim.begin(gateway, Ask::new(register, call)), sim.now()));
+            for _ in 0..self.each_ms {
+                self.sent += 1;
+                let register = &self.registers[self.sent % self.registers.len()];
+                let gateway = self.gateways[self.sent / self.registers.len() % self.gateways.len()];
+                let write = Call::Put { value: self.sent as u64 };
+                let call = if self.only_reads { Call::Get } else { write };
+                self.waiting.push((sim.begin(gateway, Ask::new(register, call)), sim.now()));
+            }
             sim.run_for(ms(1));
             self.waiting.retain(|&(client, sent_at)| {
                 let Some(response) = sim.poll(client) else { return true };
@@ -96,6 +100,21 @@ fn a_busy_shard_fails_over_in_under_a_third_of_a_second() {
         assert!(wait < ms(300), "seed {seed}: an orphan waited {wait:?}");
         sim.finish();
     }
+}
+
+/// A gateway beside a lost site takes that site's clients too, so it has several times its usual peak.
+#[test]
+fn a_crowded_gateways_backlog_leaves_sooner_than_it_gathered() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[7]), 1);
+    let mut load = Load::on(&mut sim, &["nyc1"], &["nyc7"]);
+    sim.kill(sim.node("nyc1"));
+    load.each_ms = 40;
+    load.run_for(&mut sim, ms(300));
+    load.each_ms = 1;
+    load.run_for(&mut sim, ms(700));
+    let wait = load.take_longest_wait(&sim);
+    assert!(wait < ms(300), "an orphan waited {wait:?}");
+    sim.finish();
 }
 
 #[test]

@@ -94,3 +94,36 @@ fn a_read_that_is_ahead_of_a_quiet_follower_does_not_wait_for_it() {
     }
     sim.finish();
 }
+
+#[test]
+fn reads_that_waited_for_the_next_owner_go_back_to_the_copies() {
+    let (mut sim, nodes, chat) = metro_in_a_rush();
+    let owner = sim.owner(&chat.key).unwrap();
+    let others = sim.others(&[owner]);
+    rush(&mut sim, &nodes, &chat, ms(500));
+    sim.kill(owner);
+    rush(&mut sim, &others, &chat, ms(200));
+    let before = Vec::from_iter(others.iter().map(|&it| turns(&sim, it)));
+    rush(&mut sim, &others, &chat, ms(300));
+    let next = sim.owner(&chat.key).unwrap();
+    let ran = turns(&sim, next) - before[others.iter().position(|&it| it == next).unwrap()];
+    let (posts, reads) = (500 / 4 * others.len() as u64, 500 * others.len() as u64);
+    assert!(ran < posts + reads / 20, "it ran {ran} turns for {posts} posts and {reads} reads");
+    sim.finish();
+}
+
+#[test]
+fn a_rush_spares_the_owner_before_the_first_renewal_of_a_proof() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let (nodes, chat) = (Vec::from_iter(sim.nodes()), Object::new(Class::Chat, "fans@nyc1"));
+    sim.call(sim.node("nyc1"), &chat, Call::Post { user: 0, text: 0 });
+    pin(&mut sim, &chat.key, "nyc1");
+    rush(&mut sim, &nodes, &chat, ms(500));
+    let forwarded = sim.total(|it| it.snapshot_reads_forwarded);
+    assert!(forwarded < 500, "the owner got {forwarded} of {} reads", 500 * nodes.len());
+    sim.finish();
+}
+
+fn turns(sim: &Sim, node: NodeId) -> u64 {
+    sim.core(node).unwrap().context().counters.turns
+}
