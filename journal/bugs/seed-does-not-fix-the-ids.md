@@ -13,6 +13,6 @@ Found by a model that traced the collapse of seed 8312.
 | Letters from the seed alone | A second run on one cluster would meet the first one's seats, and fail its check |
 | An option that names the run | The default would stay wrong |
 
-The formula has one free number. We took the first that puts each of 8312's two busiest seat maps in the shard of its queue. The traced collapse had one such pair, so the seed is now harder than it was. Other seeds are not chosen in any way.
+The formula has one free number. We took the first that puts each of 8312's two busiest seat maps in the shard of its queue. That does the same to the third, and its chat. The traced collapse had one such pair, so the seed is now harder than it was. Other seeds are not chosen in any way.
 
 **Tests.** `a_seed_fixes_the_ids_and_its_second_run_on_one_cluster_has_others`, and `seed_8312_begins_with_each_of_its_busiest_seat_maps_in_the_shard_of_its_queue`.

@@ -47,11 +47,11 @@ mod tests {
         Slot::of(&ObjectKey::new("default", class.name(), &id).unwrap()).pick(&[0, 1, 2, 3])
     }
 
-    /// Its two busiest sales are in Amsterdam, beside slow links.
+    /// The second and third of those sales are both in Amsterdam, beside slow links.
     #[test]
     fn seed_8312_begins_with_each_of_its_busiest_seat_maps_in_the_shard_of_its_queue() {
         let name = of(8312, 1);
-        for rank in [0, 3] {
+        for rank in [0, 3, 6] {
             assert_eq!(shard(&name, Class::SeatMap, rank), shard(&name, Class::Queue, rank + 1));
         }
     }
