@@ -348,7 +348,10 @@ impl Node {
         let mut outputs = OwnerOutputs::default();
         self.runners.shared.flush(&self.cx, &self.shards, &mut outputs);
         let leader_of = |shard| self.router.likely_leader(&self.cx, &self.shards, shard);
-        self.runners.shared.review_heat(&self.cx, &self.shards, leader_of, &mut outputs);
+        let shared = &self.runners.shared;
+        if let Some(heats) = shared.review_heat(&self.cx, &self.shards, leader_of, &mut outputs) {
+            self.cx.spreading.heats = Arc::new(heats);
+        }
         collect(outputs, &mut self.out);
         self.snapshots.flush(&mut self.cx, &mut self.out, &self.shards, &mut self.router);
         self.settle();

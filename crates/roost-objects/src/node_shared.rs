@@ -2,9 +2,9 @@
 
 use parking_lot::Mutex;
 use roost_raft::Shards;
-use roost_types::Context;
 use roost_types::ids::{NodeId, ShardId};
 use roost_types::time::Instant;
+use roost_types::{Context, Heats};
 
 use crate::dedup::LogAges;
 use crate::directory::Bulletins;
@@ -60,30 +60,33 @@ impl NodeShared {
     }
 
     /// Tells placement who does each nearby shard's work, and the nodes nearby of this one's heat.
+    /// Returns what leaders should know, if it was time for that.
     pub fn review_heat(
         &self,
         cx: &Context,
         shards: &Shards,
         leader_of: impl Fn(ShardId) -> NodeId,
         out: &mut OwnerOutputs,
-    ) {
+    ) -> Option<Heats> {
         let (map, here, now) = (&cx.map, cx.site(), cx.now.instant);
-        let Some(mut budget) = self.budget.try_lock() else { return };
+        let mut budget = self.budget.try_lock()?;
         if !budget.hot_spots.is_review_due(now) {
-            return;
+            return None;
         }
         let is_wanted = !budget.hot_spots.is_empty() || budget.loads.is_any_busy(now);
-        let sites = || map.neighbourhood(here).filter(|&site| map.is_nearby(here, site));
+        let sites = || map.neighbourhood(here);
         let nearby = sites().flat_map(|site| &map.site(site).shards).copied();
         let all = nearby.chain(shards.readable().filter(|&shard| shards.leads(shard)));
         let worker = |shard| Worker { node: leader_of(shard), runner: shards.runner_of(shard) };
         let spots =
             budget.hot_spots.review(all.take_while(|_| is_wanted).map(|it| (it, worker(it))));
+        let heats = budget.hot_spots.heats(now, map, cx.me);
         drop(budget);
         if !spots.is_empty() {
             let nodes = sites().flat_map(|site| &map.site(site).nodes).filter(|&&it| it != cx.me);
             nodes.for_each(|&node| out.tell_hot_spots(node, spots.clone()));
         }
+        Some(heats)
     }
 
     pub fn on_load_report(&self, cx: &Context, report: LoadReport) {

@@ -29,5 +29,5 @@ pub use self::code::{Code, KnownDeploy};
 pub use context::{Context, NodeView};
 pub use counters::Counters;
 pub use overwork::HoldUp;
-pub use spreading::Spreading;
+pub use spreading::{Heats, Spreading};
 pub use turn::{PreparedTurn, TurnResult};

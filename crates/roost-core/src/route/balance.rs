@@ -9,6 +9,7 @@
 //! - The node remembers how much work filled it, and tells its neighbours how much room it has.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_objects::placement::Load;
@@ -61,6 +62,8 @@ pub(super) struct Balance {
     wait: f32,
     /// For each shard that it leads, a second, smoothed.
     work: BTreeMap<ShardId, f32>,
+    /// Those that it led at the last review. The work of any other has not been measured.
+    led: Vec<ShardId>,
     /// Since when every review has found it so, or since it last gave a shard away.
     strained: Option<Instant>,
     /// The shard that it is trying to give away.
@@ -128,8 +131,10 @@ impl Balance {
         let must_act = self.strained.is_some_and(|since| now - since >= patience);
         let takers = if must_act { self.takers() } else { Vec::new() };
         self.offered = takers.first().map(|&(shard, _)| shard);
-        let (barred, full, is_slow) = (self.barred(), self.full(), self.lateness.is_slow());
-        cx.spreading = Spreading { takers, barred, full, is_slow };
+        let (barred, full, is_slow) = (self.barred(shards), self.full(), self.lateness.is_slow());
+        self.led = shards.readable().filter(|&it| shards.leads(it)).collect();
+        let heats = Arc::clone(&cx.spreading.heats);
+        cx.spreading = Spreading { takers, barred, full, is_slow, heats };
         // Giving one shard away would cure neither a full door nor a limp, but neighbours must send it
         // no client, and say whether they can take its own.
         let is_door_full = self.door_full_at.is_some_and(|at| now - at < REPORT_LASTS);
@@ -193,21 +198,23 @@ impl Balance {
         self.calm().filter(|&it| fits(it, work)).map(|it| (shard, it.node)).collect()
     }
 
-    fn barred(&self) -> Vec<(ShardId, NodeId)> {
-        let barred = self.neighbours.values().flat_map(|&(report, _)| {
-            let too_large = self.work.iter().filter(move |&(_, &work)| !has_room(report, work));
-            too_large.map(move |(&shard, _)| (shard, report.node))
+    /// A shard that has just come, or may yet come, could be of any size.
+    fn barred(&self, shards: &Shards) -> Vec<(ShardId, NodeId)> {
+        let work_of = |shard| match self.led.contains(&shard) && shards.leads(shard) {
+            true => self.work.get(&shard).copied(),
+            false => Some(f32::INFINITY),
+        };
+        let reports = self.neighbours.values().map(|it| it.0).filter(|it| it.room.is_some());
+        let barred = reports.flat_map(|report| {
+            let is_too_large = move |&it: &_| work_of(it).is_some_and(|it| !has_room(report, it));
+            shards.readable().filter(is_too_large).map(move |shard| (shard, report.node))
         });
         barred.collect()
     }
 
-    /// Unlike [`Self::barred`], it holds for a shard that has come since the last review.
     fn full(&self) -> Vec<NodeId> {
         let reports = self.neighbours.values().map(|it| it.0);
-        reports
-            .filter(|it| it.strain >= Strain::Slow || it.room == Some(0))
-            .map(|it| it.node)
-            .collect()
+        reports.filter(|it| it.strain >= Strain::Slow).map(|it| it.node).collect()
     }
 
     /// Nothing is said while nobody nearby is strained or has lately given a shard away.

@@ -8,8 +8,10 @@ use roost_types::time::Instant;
 const COST_OF_A_CALL: Duration = Duration::from_micros(8);
 /// An object is measured each time that its calls have taken this long.
 const MEASURED_EVERY: Duration = Duration::from_millis(8);
-/// A longer call has been set aside or paused, and says little of what the thread has to do.
-const LONGEST_CALL: Duration = Duration::from_millis(1);
+/// A longer call has been given a thread of its own, or has been paused.
+const LONGEST_CALL: Duration = Duration::from_millis(10);
+/// So it says little of what the shard's thread has to do, and counts as this.
+const COST_OF_A_LONG_CALL: Duration = Duration::from_millis(1);
 /// An object that is measured less often has no heat worth knowing.
 pub(super) const FORGOTTEN_AFTER: Duration = Duration::from_millis(500);
 
@@ -34,12 +36,15 @@ impl HeatMeter {
     }
 
     pub fn on_call(&mut self, now: Instant, took: Duration) -> Option<HeatSample> {
-        let span = now - *self.since.get_or_insert(now);
-        self.spent += COST_OF_A_CALL + took.min(LONGEST_CALL);
+        let Some(since) = self.since else {
+            self.since = Some(now);
+            return None;
+        };
+        self.spent += COST_OF_A_CALL + if took < LONGEST_CALL { took } else { COST_OF_A_LONG_CALL };
         if self.spent < MEASURED_EVERY {
             return None;
         }
-        let span = span.max(self.spent);
+        let span = (now - since).max(self.spent);
         let sample = HeatSample { heat: self.spent.div_duration_f32(span), span };
         *self = Self { since: Some(now), ..Self::default() };
         (span < FORGOTTEN_AFTER).then_some(sample)
@@ -60,7 +65,7 @@ mod tests {
 
     #[test]
     fn an_object_is_hot_by_its_many_calls_or_by_its_dear_ones() {
-        for heats in [heats(20_000, 2), heats(1000, 192)] {
+        for heats in [heats(20_000, 2), heats(1000, 192), heats(50, 3992)] {
             assert!(heats.len() > 20 && heats.iter().all(|it| (it - 0.2).abs() < 0.01));
         }
         assert!(heats(5000, 2).iter().all(|&it| it < HOT));

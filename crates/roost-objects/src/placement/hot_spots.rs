@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_raft::RunnerId;
+use roost_types::Heats;
 use roost_types::cluster::ClusterMap;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ShardId};
@@ -25,6 +26,8 @@ pub const HOT: f32 = 0.1;
 const MOVES_AFTER: Duration = Duration::from_millis(100);
 const SMOOTHED_OVER: Duration = Duration::from_secs(1);
 const REVIEWED_EVERY: Duration = Duration::from_millis(50);
+/// Long enough for a handover, and for the review that follows it.
+const OFFERED_FOR: Duration = Duration::from_millis(100);
 /// The most heat that a taker may end with, as a share of the giver's.
 const CLEARLY_LESS: f32 = 0.8;
 /// From other nodes. This node's own are bounded by its threads' time.
@@ -48,6 +51,8 @@ pub struct HotSpots {
     /// How many of the node's shards can run at once, at most.
     pub runners: usize,
     review_at: Instant,
+    /// The shard that was last [offered](Heats::offered), and until when.
+    offered: Option<(ShardId, Instant)>,
 }
 
 struct Known {
@@ -71,10 +76,11 @@ pub struct HeatStatus {
 }
 
 /// The heat that an object would meet in a shard, in the order in which it matters.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 struct Company {
     thread: f32,
     node: f32,
+    shard: f32,
 }
 
 impl Known {
@@ -165,6 +171,28 @@ impl HotSpots {
         spots.filter(|it| is_any_hot && is_mine(it.shard)).collect()
     }
 
+    /// As of the last review. The hot shards that this node leads for others are offered in turn.
+    pub fn heats(&mut self, now: Instant, map: &ClusterMap, me: NodeId) -> Heats {
+        let (mut of_nodes, mut guests) = (BTreeMap::new(), BTreeMap::new());
+        for Known { spot, .. } in self.known.values().filter(|it| map.has_shard(it.spot.shard)) {
+            let leader = self.leader(map, spot.shard);
+            *of_nodes.entry(leader).or_default() += spot.heat;
+            if leader == me && map.shard(spot.shard).anchor != me {
+                *guests.entry(spot.shard).or_default() += spot.heat;
+            }
+        }
+        of_nodes.retain(|_, heat: &mut f32| *heat >= HOT);
+        guests.retain(|_, heat: &mut f32| *heat >= HOT);
+        if self.offered.is_none_or(|(_, until)| now >= until) {
+            let later = guests.keys().find(|&&it| Some(it) > self.offered.map(|(last, _)| last));
+            self.offered = later.or(guests.keys().next()).map(|&it| (it, now + OFFERED_FOR));
+        }
+        let offered = self.offered.and_then(|(shard, _)| {
+            Some((shard, CLEARLY_LESS * of_nodes.get(&me)? - guests.get(&shard)?))
+        });
+        Heats { of_nodes, offered }
+    }
+
     pub fn leader(&self, map: &ClusterMap, shard: ShardId) -> NodeId {
         self.worker(map, shard).node
     }
@@ -186,12 +214,13 @@ impl HotSpots {
     ) -> Option<ShardId> {
         let if_hot = |heat| if heat < HOT { 0.0 } else { heat };
         coolest(shards.map(|shard| {
-            let Company { thread, node } = self.company(map, shard);
-            (Company { thread: if_hot(thread), node: if_hot(node) }, shard)
+            let Company { thread, node, .. } = self.company(map, shard);
+            (Company { thread: if_hot(thread), node: if_hot(node), shard: 0.0 }, shard)
         }))
     }
 
-    /// The first of the coolest `shards` that would even out this node's threads, or this node and another.
+    /// The first of the coolest `shards` that would even out two threads, or two nodes of a site. Nodes of
+    /// different sites are evened out by handovers, which copy nothing.
     pub fn evener_shard(
         &self,
         map: &ClusterMap,
@@ -199,11 +228,17 @@ impl HotSpots {
         shards: impl Iterator<Item = ShardId>,
     ) -> Option<ShardId> {
         let (here, me) = (self.company(map, spot.shard), self.leader(map, spot.shard));
-        let is_better = |&(there, shard): &(Company, ShardId)| match self.leader(map, shard) == me {
-            true => evens_out(spot, there.thread, here.thread),
-            false => {
-                evens_out(spot, there.node, here.node) && there.thread + spot.heat <= here.thread
+        let is_better = |&(there, shard): &(Company, ShardId)| {
+            let (leader, parts) =
+                (self.leader(map, shard), evens_out(spot, there.thread, here.thread));
+            if leader == me {
+                return parts;
             }
+            // Neither node knows the other's threads, so only shards look the same to both.
+            parts && evens_out(spot, there.shard, here.shard)
+                || map.node(leader).site == map.node(me).site
+                    && evens_out(spot, there.node, here.node)
+                    && there.thread + spot.heat <= here.thread
         };
         coolest(shards.map(|it| (self.company(map, it), it)).filter(is_better))
     }
@@ -228,29 +263,29 @@ impl HotSpots {
         spot: HotSpot,
         shards: impl Iterator<Item = ShardId>,
     ) -> Option<ShardId> {
-        let heat_of = |shard| -> f32 {
-            self.known.values().filter(|it| it.spot.shard == shard).map(|it| it.spot.heat).sum()
-        };
+        let heat_of = |shard| self.company(map, shard).shard;
         let mut beside = shards.filter(|&it| self.worker(map, it) == self.worker(map, spot.shard));
         beside.find(|&it| evens_out(spot, heat_of(it), heat_of(spot.shard)))
     }
 
     fn worker(&self, map: &ClusterMap, shard: ShardId) -> Worker {
         let at_home = || Worker { node: map.shard(shard).anchor, runner: None };
-        self.workers.get(&shard).copied().unwrap_or_else(at_home)
+        // The driver's map may be newer.
+        self.workers.get(&shard).copied().filter(|it| map.has_node(it.node)).unwrap_or_else(at_home)
     }
 
     /// Another node is taken to have a thread for each shard, unless this one has only one for all.
     fn company(&self, map: &ClusterMap, shard: ShardId) -> Company {
-        let (worker, mut company) = (self.worker(map, shard), Company { thread: 0.0, node: 0.0 });
+        let (worker, mut company) = (self.worker(map, shard), Company::default());
         // Another thread's map may be newer.
         for Known { spot, .. } in self.known.values().filter(|it| map.has_shard(it.spot.shard)) {
             let other = self.worker(map, spot.shard);
             if other.node == worker.node {
                 let shares_runner = self.runners <= 1 || other == worker && other.runner.is_some();
+                let if_so = |is_so| if is_so { spot.heat } else { 0.0 };
                 company.node += spot.heat;
-                company.thread +=
-                    if shares_runner || spot.shard == shard { spot.heat } else { 0.0 };
+                company.thread += if_so(shares_runner || spot.shard == shard);
+                company.shard += if_so(spot.shard == shard);
             }
         }
         company

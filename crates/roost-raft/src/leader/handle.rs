@@ -180,8 +180,8 @@ impl<'a> Leader<'a> {
     pub fn count_request(&mut self, cx: &Context, site: SiteId) {
         self.leadership.lease.on_request(cx.now.instant);
         self.leadership.fanout.on_request(cx, site);
-        let home = cx.map.shard_site(self.member.state.shard);
-        self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site);
+        let shard = self.member.state.shard;
+        self.leadership.needs_review |= self.leadership.siting.on_request(cx, shard, site);
     }
 
     /// `Some` if a reply that rests on the sealed entry may go to the gateway as a provisional one.

@@ -117,8 +117,8 @@ impl Handover {
             backoff.allows_urgent(now).then_some(taker)
         } else if let Some(best) = siting.best_placed(
             cx,
+            member.state.shard,
             order.iter().filter(|&it| *it == cx.me || is_eligible(it)),
-            |node| cx.spreading.has_spare_room(member.state.shard, node),
         ) {
             Some(best)
                 .filter(|best| is_eligible(best) && has_room(best) && backoff.allows_urgent(now))

@@ -4,13 +4,16 @@
 //! member may be within reach of them all. Handing it the lead copies nothing. Members are ranked by
 //! the share of the shard's requests that would be late, by the [distances](roost_types::cluster::Distances)
 //! that they all know, so the new leader sees as well as the old one why it should stay.
-//! A member that has no room is passed over, since it would only give the shard away again.
+//!
+//! A member that has no room is passed over, since it would only give the shard away again. Of those that
+//! are nearly the best, the one with least heat is chosen. Shards that flee together all choose the same, so
+//! that one passes hot shards on, one at a time, while that evens the nodes out.
 
 use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::{MEMBERS, risk_of_lateness};
-use roost_types::ids::{NodeId, SiteId};
+use roost_types::ids::{NodeId, ShardId, SiteId};
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
 
@@ -29,6 +32,8 @@ const MARGIN: f32 = 0.05;
 const SAMPLE: f32 = 12.0;
 /// The counts are halved at this many.
 const MEMORY: f32 = 512.0;
+/// It takes this many to tell apart members that are nearly as good.
+const FULL_SAMPLE: f32 = MEMORY / 2.0;
 
 /// Where a leader's requests have lately come in, of those that it could answer in time.
 #[derive(Default)]
@@ -36,8 +41,9 @@ pub struct Siting {
     gateways: SmallVec<[GatewayLoad; 8]>,
     /// The sum of their counts.
     requests: f32,
-    /// [`Distances::changes`](roost_types::cluster::Distances::changes), when a review was last asked for.
-    reviewed: u64,
+    /// [`Distances::changes`](roost_types::cluster::Distances::changes), and whether the shard was on offer,
+    /// when a review was last asked for.
+    reviewed: (u64, bool),
     /// Slow links have harmed the member that would otherwise lead.
     is_refuge: bool,
 }
@@ -55,8 +61,8 @@ impl Siting {
     pub fn best_placed<'a>(
         &mut self,
         cx: &Context,
+        shard: ShardId,
         eligible: impl Iterator<Item = &'a NodeId>,
-        has_room: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let sited = |&node| Some((node, roster::site(&cx.map, node)?));
         let (nodes, sites): (SmallVec<[_; MEMBERS]>, SmallVec<[_; MEMBERS]>) =
@@ -65,12 +71,12 @@ impl Siting {
             let position = sites.iter().position(|&it| it == site);
             position.filter(|_| site != cx.site()).map_or(cx.me, |it| nodes[it])
         };
-        self.best_site(cx, &sites, |site| has_room(node_in(site))).map(node_in)
+        self.best_site(cx, shard, &sites, node_in).map(node_in)
     }
 
     /// Returns whether it is time to ask who is [best placed](Self::best_placed), ahead of the next heartbeat.
-    pub fn on_request(&mut self, cx: &Context, home: SiteId, site: SiteId) -> bool {
-        if cx.map.rtt(home, site) >= OUT_OF_REACH {
+    pub fn on_request(&mut self, cx: &Context, shard: ShardId, site: SiteId) -> bool {
+        if cx.map.rtt(cx.map.shard_site(shard), site) >= OUT_OF_REACH {
             return false;
         }
         let position = self.gateways.iter().position(|it| it.site == site).unwrap_or_else(|| {
@@ -83,8 +89,14 @@ impl Siting {
             self.requests /= 2.0;
             self.gateways.iter_mut().for_each(|gateway| gateway.requests /= 2.0);
         }
-        let changes = cx.distances.changes();
-        self.requests >= SAMPLE && std::mem::replace(&mut self.reviewed, changes) != changes
+        let news = (cx.distances.changes(), self.offer(cx, shard).is_some());
+        self.requests >= SAMPLE && std::mem::replace(&mut self.reviewed, news) != news
+    }
+
+    /// The most heat that a member may have to be passed the shard, if this refuge should do that.
+    fn offer(&self, cx: &Context, shard: ShardId) -> Option<f32> {
+        let may_pass_on = self.is_refuge && self.requests >= FULL_SAMPLE;
+        may_pass_on.then(|| cx.spreading.heats.offer_of(shard)).flatten()
     }
 
     /// Of the `members` that can commit, in the order of succession, the one that should lead if
@@ -92,8 +104,9 @@ impl Siting {
     fn best_site(
         &mut self,
         cx: &Context,
+        shard: ShardId,
         members: &[SiteId],
-        has_room: impl Fn(SiteId) -> bool,
+        node_in: impl Fn(SiteId) -> NodeId,
     ) -> Option<SiteId> {
         let (&home, here) = (members.first()?, cx.site());
         // A queue that is still draining looks like slow links, and an election would add to it.
@@ -121,11 +134,23 @@ impl Siting {
             return Some(here);
         }
         let late = |leader| self.late_share(leader, members, measured);
-        let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
-        let may_take = |site| has_room(site) && !cx.distances.doubts(&cx.map, site);
-        let costs =
-            members.iter().filter(|&&it| it == here || may_take(it)).map(|&it| (cost(it), it));
-        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
+        let heat = |site| cx.spreading.heats.of(node_in(site));
+        let may_take = |&site: &SiteId| {
+            // Or a few requests could send a shard back to the refuge that has just passed it on.
+            let is_sure = home == here || heat(site) == 0.0 || self.requests >= FULL_SAMPLE;
+            is_sure
+                && cx.spreading.has_spare_room(shard, node_in(site))
+                && !cx.distances.doubts(&cx.map, site)
+        };
+        let others = members.iter().copied().filter(|&it| it != here).filter(may_take);
+        let others: SmallVec<[_; MEMBERS]> = others.map(|it| (heat(it), late(it), it)).collect();
+        let least = others.iter().map(|it| it.1).fold(late(here), f32::min);
+        let near_best = others.into_iter().filter(|it| it.1 <= least + MARGIN / 2.0);
+        let coolest = near_best.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let is_worth_it = |&(heat, ..): &(f32, f32, SiteId)| {
+            late(here) > least + MARGIN || self.offer(cx, shard).is_some_and(|most| heat <= most)
+        };
+        Some(coolest.filter(is_worth_it).map_or(here, |it| it.2))
     }
 
     /// A new leader has counted nothing, so each member's site counts as one request.

@@ -17,9 +17,6 @@ use serde_json::json;
 use crate::known_bugs::setup::put_off_checkpoints;
 use crate::raw::{answer, pinned, write, write_request};
 
-/// So an object takes as many thousandths of a thread as it gets calls in a second.
-const HANDLER: Duration = ms(1);
-
 struct Hall {
     key: ObjectKey,
     /// The share of a thread that its calls take.
@@ -32,6 +29,8 @@ struct Sale {
     halls: Vec<Hall>,
     /// Each call draws one.
     gateways: Vec<NodeId>,
+    /// What each call takes.
+    handler: Duration,
     random: Rng,
 }
 
@@ -60,6 +59,7 @@ impl Sale {
             gateways: sim.nodes().collect(),
             sim,
             halls: Vec::new(),
+            handler: ms(1),
             random: Rng::with_seed(seed),
         }
     }
@@ -104,14 +104,14 @@ impl Sale {
 
     /// Calls come at random, and one in eight writes.
     fn run(&mut self, span: Duration) -> Spell {
-        let Self { sim, halls, gateways, random } = self;
+        let Self { sim, halls, gateways, handler, random } = self;
         sim.charge_for_cpu(CpuCosts::MEASURED.scaled(0.05));
-        sim.charge_for_handlers(HANDLER);
+        sim.charge_for_handlers(*handler);
         let counts = |sim: &Sim| [sim.total(|it| it.moves), sim.total(|it| it.elections)];
         let (before, mut failed) = (counts(sim), 0);
         for _ in 0..span.as_millis() {
             for Hall { key, load, .. } in halls.iter().flat_map(|it| [it; 4]) {
-                if random.f64() < load / 4.0 {
+                if random.f64() < load / 4.0 / handler.as_millis() as f64 {
                     let length = Call { method: "length".into(), args: "{}".into() };
                     let request = match random.u8(..8) {
                         0 => write_request(key, "append", json!({"value": 1})),
@@ -120,7 +120,7 @@ impl Sale {
                     sim.begin_request(*random.choice(&*gateways).unwrap(), request);
                 }
             }
-            sim.run_for(HANDLER);
+            sim.run_for(ms(1));
             failed += sim
                 .poll_all()
                 .filter(|(_, it)| it.as_ref().is_none_or(|it| it.answer.is_err()))
@@ -291,8 +291,44 @@ fn a_shard_that_a_full_refuge_gives_away_does_not_flee_back_to_it() {
     sale.run(secs(2));
     assert!(sale.loads().keys().all(|&(node, _)| node == refuge), "{:?}", sale.loads());
     sale.set_loads(0.35);
-    sale.run(secs(4));
-    assert_eq!(sale.run(secs(5)), CALM);
+    let (moves, failed) = sale.come_to_rest().expect("the handovers never end");
+    assert!(moves <= 2 && failed == 0, "{moves} moves, and {failed} calls failed");
+}
+
+#[test]
+fn hot_shards_that_flee_a_slow_link_together_share_out_the_refuges_that_are_nearly_as_good() {
+    // The buyers are in the first two sites. The third is the best refuge, and the fourth close behind.
+    let rtt_ms = vec![
+        vec![0.0, 1.0, 4.0, 4.3, 6.0],
+        vec![1.0, 0.0, 4.0, 4.3, 6.0],
+        vec![4.0, 4.0, 0.0, 1.0, 3.0],
+        vec![4.3, 4.3, 1.0, 0.0, 3.0],
+        vec![6.0, 6.0, 3.0, 3.0, 0.0],
+    ];
+    let mut sale = Sale::new(7, &Topology { rtt_ms, ..one_metro() }, 1, 4);
+    for nth in 0..4 {
+        sale.add("nyc1", nth, 0.5);
+        sale.pin_last();
+    }
+    let [home, other, best, next] = ["nyc1", "nyc2", "nyc3", "nyc4"].map(|it| sale.sim.node(it));
+    sale.gateways = vec![home, other];
+    sale.run(secs(1));
+    let leaders = |sale: &Sale| Vec::from_iter(sale.loads().keys().map(|it| it.0));
+    sale.sim.slow_link(home, other, ms(200));
+    let flight = sale.run(secs(2));
+    assert!(flight.elections <= 6 && flight.moves + flight.failed == 0, "{flight:?}");
+    assert_eq!((sale.run(secs(3)), leaders(&sale)), (CALM, vec![best, best, next, next]));
+    sale.sim.mend_links();
+    assert_eq!((sale.run(secs(2)).moves, leaders(&sale)), (0, vec![home; 4]));
+}
+
+#[test]
+fn objects_are_parted_whose_few_calls_take_several_milliseconds_each() {
+    let mut sale = Sale::new(7, &one_metro(), 1, 4);
+    (0..3).for_each(|_| sale.add("nyc1", 0, 0.5));
+    (sale.handler, sale.gateways) = (ms(6), vec![sale.sim.node("nyc1")]);
+    assert_eq!(sale.run(secs(2)).moves, 2);
+    assert_eq!((sale.run(secs(5)).moves, sale.loads().len()), (0, 3));
 }
 
 #[derive(Clone, Copy, PartialEq)]
