@@ -53,6 +53,8 @@ totals! {
     unpaced,
     /// Time for which it had work, and its shared host gave it no core.
     withheld,
+    /// Time in waits for other threads. For an event loop, those are waits for a lock.
+    parked,
     /// Time that it could not make up after waiting for a real core.
     lost,
     /// Sleeps and waits that ran to their end.

@@ -79,6 +79,8 @@ mod tests {
             tid: 1,
             load: 0.8,
             lost: 0.2,
+            withheld: 0.0,
+            parked: 0.0,
             wakes_per_second: 0.0,
             socket_writes_per_second: 0.0,
         };

@@ -31,6 +31,10 @@ pub struct ThreadLoad {
     pub load: f64,
     /// The share of the time that it lost by waiting for a real core.
     pub lost: f64,
+    /// The share that its shared host withheld.
+    pub withheld: f64,
+    /// The share in which it waited for another thread: for a lock, if it is an event loop.
+    pub parked: f64,
     pub wakes_per_second: f64,
     pub socket_writes_per_second: f64,
 }
@@ -57,6 +61,8 @@ pub fn of_node(work: &Work, pid: u32) -> Vec<ThreadLoad> {
         tid: *tid,
         load: work.load(*totals),
         lost: totals.lost as f64 / work.span as f64,
+        withheld: totals.withheld as f64 / work.span as f64,
+        parked: totals.parked as f64 / work.span as f64,
         wakes_per_second: per_second(totals.wakes),
         socket_writes_per_second: per_second(totals.socket_writes),
     };

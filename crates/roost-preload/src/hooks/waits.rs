@@ -43,7 +43,9 @@ pub unsafe fn futex(arguments: [c_long; 6]) -> Option<Outcome> {
             }
         };
         let due = limit.map_or(NEVER, |&limit| origin + to_nanos(limit));
-        thread.wait(due, attempt).unwrap_or(Err(libc::ETIMEDOUT))
+        let outcome = thread.wait(due, attempt).unwrap_or(Err(libc::ETIMEDOUT));
+        thread.account.parked.add((thread.process.shared_time() - now).max(0));
+        outcome
     })
 }
 

@@ -42,6 +42,7 @@ pub struct ShardThreads {
     node: Exec,
     /// Each is the job with its number. The next job applies followed entries.
     runners: Vec<SharedRunner>,
+    /// The driver takes it in each round. No clock is read under it, since a dilated thread sleeps at those.
     state: Mutex<State>,
     has_reports: AtomicBool,
     /// One for each thread.
@@ -114,10 +115,12 @@ impl ShardThreads {
 
     /// When the driver must next [post](Self::post), even if it has no parcel.
     pub fn wake_at(&self) -> Option<Instant> {
-        let State { rota, mailboxes, .. } = &*self.state.lock();
-        let idle = mailboxes.iter().enumerate().filter(|&(job, _)| !rota.has(job));
-        let recheck = rota.holds_back().then(|| clock::instant() + RECHECK_AFTER);
-        idle.filter_map(|(_, mailbox)| mailbox.wake_at()).chain(recheck).min()
+        let (due, holds_back) = {
+            let State { rota, mailboxes, .. } = &*self.state.lock();
+            let idle = mailboxes.iter().enumerate().filter(|&(job, _)| !rota.has(job));
+            (idle.filter_map(|(_, mailbox)| mailbox.wake_at()).min(), rota.holds_back())
+        };
+        due.into_iter().chain(holds_back.then(|| clock::instant() + RECHECK_AFTER)).min()
     }
 
     /// Since the last call: that of the busiest runner, and that of the mean thread.
@@ -149,7 +152,7 @@ impl ShardThreads {
             let Some((report, due)) = self.step(&self.runners[job], seat, parcels, slice) else {
                 return;
             };
-            let (mut state, now) = (self.state.lock(), clock::instant());
+            let (now, mut state) = (clock::instant(), self.state.lock());
             state.mailboxes[job].end_step(now - began, due, now);
             state.reports.push(report);
             self.has_reports.store(true, Release);
@@ -163,10 +166,12 @@ impl ShardThreads {
     }
 
     fn next_job(&self, number: usize) -> (MutexGuard<'_, State>, usize, Instant) {
-        let mut state = self.state.lock();
+        let (mut now, mut state) = (clock::instant(), self.state.lock());
         loop {
-            self.woken[number].wait_while(&mut state, |state| state.rota.is_asleep(number));
-            let now = clock::instant();
+            if state.rota.is_asleep(number) {
+                self.woken[number].wait_while(&mut state, |state| state.rota.is_asleep(number));
+                now = MutexGuard::unlocked(&mut state, clock::instant);
+            }
             state.rota.finish(number, now);
             state.add_due_runners(now);
             if let Some(job) = state.rota.take(number, now) {
