@@ -51,11 +51,6 @@ impl<T: Copy + Sub<Output = Duration>> Window<T> {
         self.queued += queued.min(latency);
     }
 
-    /// The receiver has shed a call. Another in its place would only be shed too.
-    pub fn on_refused(&mut self) {
-        self.size = (self.size - 1.0).max(1.0);
-    }
-
     /// Called after each answer or refusal. Silence changes nothing, since the window is full then.
     pub fn review(&mut self, now: T, in_flight: u32) {
         if let Some(round_trip) = (self.latency - self.queued).checked_div(self.answers) {

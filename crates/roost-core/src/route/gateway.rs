@@ -146,12 +146,7 @@ impl Gateway {
             reply.timing.wait = wait;
             pending.postponed.get_or_insert((cx.now.instant, Duration::ZERO));
         }
-        self.windows.on_verdict(
-            cx.now.instant,
-            &pending,
-            is_answer.then_some(reply.timing.queue),
-            matches!(reply.verdict, Verdict::Declined(Problem::Overloaded) | Verdict::OverShare),
-        );
+        self.windows.on_verdict(cx.now.instant, &pending, is_answer.then_some(reply.timing.queue));
         if pending.timeouts > 0 && reply.try_id != id {
             self.retries.entry(pending.shard).and_modify(RetryBudget::on_retry_answered);
         }

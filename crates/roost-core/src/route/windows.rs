@@ -43,8 +43,6 @@ const LEAST_RESUMED_PER_SECOND: f32 = 16_000.0;
 /// What a write takes beyond the network.
 const WORK: Duration = Duration::from_millis(1);
 
-static K1: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K1").is_ok());
-static K2: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K2").is_ok());
 #[derive(Default)]
 pub(super) struct Windows {
     places: Places,
@@ -203,13 +201,7 @@ impl Windows {
     }
 
     /// If the verdict is an answer, `queued` is how long the call waited at its owner.
-    pub fn on_verdict(
-        &mut self,
-        now: Instant,
-        pending: &PendingRequest,
-        queued: Option<Duration>,
-        is_shed: bool,
-    ) {
+    pub fn on_verdict(&mut self, now: Instant, pending: &PendingRequest, queued: Option<Duration>) {
         let Some((shard, sent)) = pending.in_flight else { return };
         let Some(limit) = self.limits.get_mut(&shard) else { return };
         let Grant::Window(window) = &mut limit.grant else { return };
@@ -217,11 +209,8 @@ impl Windows {
             let unseen = limit.unseen.filter(|&(_, at)| now - at < UNSEEN_WAIT_LASTS);
             window.on_answer(now - sent, queued + unseen.unwrap_or_default().0);
         }
-        if queued.is_none() && is_shed && *K2 {
-            window.on_refused();
-        }
         window.review(now, self.places.in_flight(shard));
-        if now - limit.told >= LIFTED_AFTER && !(*K1 && limit.shedder.is_standing(now)) {
+        if now - limit.told >= LIFTED_AFTER {
             limit.grant = Grant::Lifted;
         }
     }
