@@ -60,6 +60,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [spans](spans.md) | Not in the product: OpenTelemetry spans, and what they cost a request that is not sampled |
 | [method-metrics](method-metrics.md) | Not in the product: rates, errors and times for each method, and a dashboard |
 | **The node** | |
+| [crowds](crowds.md) | Where a flood's time goes, a refused connection leaves hyper, and three remedies that gained nothing |
 | [priorities](priorities.md) | Ranks at the door, what a refusal costs, and the longer rounds that were taken back |
 | [one-flow-control](one-flow-control.md) | Four mechanisms fold into the window, and why the shard sends no number |
 | [rooms-in-the-node](rooms-in-the-node.md) | Seven rooms in a fixed order, and four crates split off |

@@ -125,4 +125,12 @@ mod tests {
         assert_eq!(["a", "b", "c", "d"].map(|id| passed(places, 1, id, Rank::New)), [2, 2, 2, 0]);
         assert_eq!(passed(places, 1, "payer", Rank::High), 2);
     }
+
+    #[test]
+    #[should_panic(expected = "KNOWN BUG")]
+    fn known_bug_stuck_calls_of_four_objects_leave_a_place_for_a_fifth() {
+        let places = &mut Places::default();
+        let [.., quiet] = ["a", "b", "c", "d", "quiet"].map(|id| passed(places, 1, id, Rank::New));
+        assert!(quiet > 0, "KNOWN BUG: a gateway cannot tell them from a flood over many objects");
+    }
 }

@@ -246,7 +246,7 @@ impl Tasks<'_, '_> {
                 self.save(object, Patch::default());
                 return None;
             }
-            object.mail.on_front(self.txn.cx.now.instant);
+            object.mail.on_front(self.txn.cx.now.instant, object.waiting.len() > 0);
         }
         if self.drop_if_cancelled(object, id, &task)
             || self.queue_if_blocked(object, id, &task, lineage)
