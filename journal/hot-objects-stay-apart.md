@@ -41,3 +41,9 @@ In the stories of `hot_threads.rs`, with one part switched off at a time. Each h
 - **No moves to other sites at all.** A site with one node has four shards, so a fifth full thread's work would be refused for good, beside idle neighbours. The sign is the one that closes gateways' windows, and not heat, since heat cannot pass 1 and underrates cheap calls.
 - **No settling for 30 s after a move for heat.** A sale is parted after 0.1 s and settles after 1.2 s, so one that was born in the wrong metro would stay there for its whole opening.
 - **Counting rest in the object's header.** Its one count also slows following, and its encoding is fixed. The list of past moves already has the times and reasons.
+
+## What is left
+
+- Many objects that are not hot can overload one shard, if their ids happen to hash to it. They could leave as hot ones do, but nothing would keep them from settling back.
+- A thread counts as overloaded for up to 0.7 s after its relief, so it can give away one object more than it had to.
+- A node takes its neighbours to have a thread for each shard, unless it has only one itself. Mixed machines were not tried.

@@ -331,6 +331,16 @@ fn objects_are_parted_whose_few_calls_take_several_milliseconds_each() {
     assert_eq!((sale.run(secs(5)).moves, sale.loads().len()), (0, 3));
 }
 
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_are_many_that_overload_one_shard_though_none_is_hot() {
+    let mut sale = Sale::new(7, &one_metro(), 1, 4);
+    (0..40).for_each(|_| sale.add("nyc1", 0, 0.04));
+    sale.gateways = vec![sale.sim.node("nyc1")];
+    sale.run(secs(4));
+    assert!(sale.run(secs(1)).failed == 0, "KNOWN BUG: only a tenth of a thread moves an object");
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Kill,
