@@ -14,15 +14,17 @@ use parking_lot::Mutex;
 use roost_core::io::Input;
 use roost_core::time::Instant;
 
-use super::busy_meter::BusyMeter;
 use super::set::LinkSet;
 use super::thread::LinkThread;
 use crate::clock;
 use crate::net::port::LinkPort;
 
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// What a packet may wait, on average, for the driver's round to end. The hand-offs take about as long.
 /// How busy it is says less, since it fills its spare time with short rounds.
 const LONGEST_WAIT: Duration = Duration::from_micros(70);
+/// Of a core. A driver that has used less is slow for want of a core, which another thread would not mend.
+const LEAST_BUSY: f64 = 0.6;
 /// A longer round counts as this, so that one stall moves no link.
 const LONGEST_ROUND: Duration = Duration::from_millis(1);
 /// Of a core, for both threads together. One thread needs about a quarter less, since it is woken less.
@@ -72,9 +74,7 @@ impl Lender {
     }
 
     pub fn end_round(&mut self) {
-        let now = clock::instant();
-        self.meter.count_round(self.round_began, now);
-        let took = (now - self.round_began).min(LONGEST_ROUND);
+        let took = (clock::instant() - self.round_began).min(LONGEST_ROUND);
         self.waits += took.as_secs_f64().powi(2) / 2.0;
     }
 
@@ -85,10 +85,9 @@ impl Lender {
         links: &mut Option<LinkSet>,
         inputs: &mut Vec<Input>,
     ) {
-        let Some(driver) = self.meter.review(self.round_began, clock::thread_time) else { return };
-        let wait = std::mem::take(&mut self.waits) / driver.span.as_secs_f64();
-        // Where hosts withhold time, the other thread stalls too. So it helps only if the driver is full.
-        let is_slow = wait >= LONGEST_WAIT.as_secs_f64() && driver.has_core || driver.is_starved;
+        let Some((driver, span)) = self.meter.review(self.round_began) else { return };
+        let wait = std::mem::take(&mut self.waits) / span.as_secs_f64();
+        let is_slow = wait >= LONGEST_WAIT.as_secs_f64() && driver >= LEAST_BUSY;
         // A thread that has lost its core in mid-round must not hold the driver up.
         let Some(mut loan) = self.loan.try_lock() else { return };
         // No test can count on filling a driver, so in their builds the links also move by turns.
@@ -97,7 +96,7 @@ impl Lender {
         if links.is_some() && (is_slow || is_drill) {
             *loan = Loan { links: links.take(), ..Loan::default() };
             self.port.wake();
-        } else if loan.busy.take_if(|thread| driver.wanted + *thread < FITS_IN_ONE).is_some() {
+        } else if loan.busy.take_if(|thread| driver + *thread < FITS_IN_ONE).is_some() {
             let (links, mut orders) =
                 (links.insert(loan.links.take().expect("it was busy with them")), VecDeque::new());
             links.move_to_this_thread();
@@ -119,10 +118,27 @@ impl Loan {
         if !std::mem::replace(&mut self.has_moved, true) {
             links.move_to_this_thread();
         }
-        let began = clock::instant();
-        self.busy = self.meter.review(began, clock::thread_time).map(|it| it.wanted).or(self.busy);
-        let due = thread.go_round(cx, links);
-        self.meter.count_round(began, clock::instant());
-        Some(due)
+        self.busy = self.meter.review(clock::instant()).map(|(busy, _)| busy).or(self.busy);
+        Some(thread.go_round(cx, links))
+    }
+}
+
+#[derive(Default)]
+struct BusyMeter {
+    /// When it was last read, and the thread's processor time by then.
+    last: Option<(Instant, Duration)>,
+}
+
+impl BusyMeter {
+    /// Now and then, the share of a core that the calling thread has used since the last time, and
+    /// how long ago that was.
+    fn review(&mut self, now: Instant) -> Option<(f64, Duration)> {
+        if self.last.is_some_and(|(at, _)| now - at < REVIEW_EVERY) {
+            return None;
+        }
+        let has_run = clock::thread_time();
+        let (at, had_run) = self.last.replace((now, has_run))?;
+        // Another thread may have taken over as the driver, with a clock of its own.
+        Some((has_run.saturating_sub(had_run).div_duration_f64(now - at), now - at))
     }
 }

@@ -6,7 +6,6 @@
 //! [Far links](roost_core::cluster::ClusterMap::is_far_link) and all handshakes have
 //! [a thread of their own](far). The driver serves the near ones itself, [unless that makes it slow](lending).
 
-mod busy_meter;
 mod connect;
 mod early_news;
 mod far;
