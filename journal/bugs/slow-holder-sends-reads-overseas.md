@@ -4,8 +4,8 @@
 
 **How it showed.** Snapshot reads from another continent had a p90 of 124 to 166 ms, where 0.4.0 had 12 to 46.
 
-**Cause.** A gateway passed over a holder that limped, or whose acknowledgement was 15 ms late. But no other node of the region has the copy, so the read went to the owner. With a fifth of the nodes limping, so did about a fifth of such reads.
-Quotes for copies were the other suspect, and are not needed to explain it.
+**Cause.** A gateway passed over a holder that limped, or whose acknowledgement was 15 ms late. But no other node of the region has the copy, so the read went to the owner. With a fifth of the nodes limping, so would about a fifth of such reads.
+That is one cause. At full size on shared hosts the p90 is [still an overseas trip](../shared-hosts.md#what-nodes-did-to-themselves).
 
 **Fix.** A holder is asked unless it is silent, or has already kept the gateway waiting for as long as it would save, up to 100 ms.
 
