@@ -37,3 +37,4 @@ pub use roost_types::{
 
 pub use knobs::Knobs;
 pub use node::{Node, Start};
+pub use roost_types::{trial, trial_micros};

@@ -40,6 +40,8 @@ struct State {
     events: Vec<Event>,
     /// Only while the driver waits. Otherwise it will look anyway, and a push wakes nobody.
     driver: Option<Waker>,
+    is_resting: bool,
+    is_pressing: bool,
 }
 
 impl Inbox {
@@ -47,11 +49,21 @@ impl Inbox {
         let driver = {
             let mut state = self.state.lock();
             state.events.push(event);
+            state.is_pressing = true;
             state.driver.take()
         };
         if let Some(driver) = driver {
             driver.wake();
         }
+    }
+
+    pub fn wake_unless_resting(&self) {
+        let driver = {
+            let mut state = self.state.lock();
+            state.events.push(Event::Wake);
+            if state.is_resting { None } else { state.driver.take() }
+        };
+        driver.into_iter().for_each(Waker::wake);
     }
 
     /// Called by a client thread, which it never holds up.
@@ -62,9 +74,13 @@ impl Inbox {
     fn push_to_tray(&self, now: impl FnOnce() -> Instant, request: Request, asker: Asker) {
         let mut tray = self.trays.here().lock();
         let is_first = tray.is_empty();
+        let is_quiet = roost_core::trial!("QUIET", 0) & 4 > 0;
+        let is_pressing = is_quiet && request.operation.writes();
         tray.push(now, request, asker);
         drop(tray);
-        if is_first {
+        if is_first && is_quiet && !is_pressing {
+            self.wake_unless_resting();
+        } else if is_first || is_pressing {
             self.push(Event::Wake);
         }
     }
@@ -75,9 +91,10 @@ impl Inbox {
     }
 
     /// Has the next event wake the driver, unless one has come already.
-    pub fn poll_events(&self, cx: &mut Context<'_>) -> Poll<()> {
+    pub fn poll_events(&self, cx: &mut Context<'_>, is_resting: bool) -> Poll<()> {
         let mut state = self.state.lock();
-        if !state.events.is_empty() {
+        state.is_resting = is_resting;
+        if !state.events.is_empty() && (state.is_pressing || !is_resting) {
             return Poll::Ready(());
         }
         state.driver = Some(cx.waker().clone());
@@ -88,7 +105,7 @@ impl Inbox {
     pub fn take(&self, empty: &mut Vec<Event>) {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.events, empty);
-        state.driver = None;
+        (state.driver, state.is_pressing) = (None, false);
         drop(state);
         // A request in a tray has been announced by an event, or is about to be.
         if !empty.is_empty() {
