@@ -102,10 +102,6 @@ impl Cadence {
         if self.awaits_sync { self.rest_ends + self.play } else { self.rest_ends }
     }
 
-    pub fn is_busy(&self, now: Instant) -> bool {
-        self.has_shard_threads && now < self.rest_ends + LONGEST
-    }
-
     /// Called in each round once its inputs are in, and again at its end.
     pub fn follow_sync(&mut self, node: &Node) {
         self.expect_sync(node.shards().storage().sync_ends_at());
@@ -124,9 +120,8 @@ impl Cadence {
         (self.play, self.awaits_sync) = Default::default();
         self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
-            let longest = if self.has_shard_threads { crate::trial_micros!("REST", 440) } else { LONGEST };
-            let _ = LONGEST_WITH_SHARD_THREADS;
-            let rest = (SPACING * packets).min(longest.max(crate::trial_micros!("PERPKT", 0) * packets).min(2 * longest));
+            let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
+            let rest = (SPACING * packets).min(longest);
             (self.rest_ends, self.play) = (began + rest, rest / PLAY);
         }
     }

@@ -37,4 +37,3 @@ pub use roost_types::{
 
 pub use knobs::Knobs;
 pub use node::{Node, Start};
-pub use roost_types::{trial, trial_micros};

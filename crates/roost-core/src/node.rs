@@ -102,14 +102,6 @@ impl Node {
         taken.filter_map(|id| Some((id, runners.take_parcel(cx, shards, id)?)))
     }
 
-    pub fn has_parcels(&self) -> bool {
-        self.runners.ids().any(|id| self.runners.has_mail(&self.cx, &self.shards, id))
-    }
-
-    pub fn has_tight_parcel(&self) -> bool {
-        self.runners.ids().any(|id| self.runners.has_tight_call(&self.cx, id))
-    }
-
     /// From now on the driver [takes](Self::take_keeper_job) the jobs that keep snapshot copies current.
     pub fn lend_keeper(&mut self) {
         self.snapshots.lends_keeper = true;
@@ -301,13 +293,9 @@ impl Node {
     /// answers. A node that runs its own turns has no time for more packets.
     pub fn rest(&mut self, outputs: &mut Vec<Output>) {
         if self.own_runner.is_none() && !self.cx.must_spare_network() {
-            let _ = URGENT_GAP;
-            self.shards.flush_urgent(&mut self.cx, crate::trial_micros!("EGAP", 125));
-            if crate::trial!("UREPLY", 0) > 0 {
-                self.unsynced.release(&mut self.cx, &mut self.out, &self.shards);
-            }
+            self.shards.flush_urgent(&mut self.cx, URGENT_GAP);
             self.route_raft_outputs();
-            self.router.flush_urgent(&mut self.cx, crate::trial_micros!("GAP", 125));
+            self.router.flush_urgent(&mut self.cx, URGENT_GAP);
         }
         self.start_sync_and_answer(outputs);
     }

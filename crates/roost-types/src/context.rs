@@ -168,7 +168,6 @@ impl Context {
     /// Whether a write from the one site to an owner in the other is *tight*, with little of 10 ms left.
     pub fn is_tight(&self, gateway: SiteId, owner: SiteId) -> bool {
         let commit = self.distances.commit_rtt(&self.map, owner);
-        let _ = TIGHT;
-        (crate::trial_micros!("TLO", 6000)..crate::trial_micros!("THI", 12000)).contains(&(self.measured_rtt(gateway, owner) + commit))
+        TIGHT.contains(&(self.measured_rtt(gateway, owner) + commit))
     }
 }

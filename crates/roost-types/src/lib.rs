@@ -31,22 +31,3 @@ pub use counters::Counters;
 pub use overwork::HoldUp;
 pub use spreading::{Heats, Spreading};
 pub use turn::{PreparedTurn, TurnResult};
-
-/// A trial's variable.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRIAL_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
-/// The same, in microseconds.
-#[macro_export]
-macro_rules! trial_micros {
-    ($name:literal, $default:expr) => {
-        std::time::Duration::from_micros($crate::trial!($name, $default))
-    };
-}

@@ -59,7 +59,7 @@ impl SlowLinks {
             // Each busy site loses at most two links, the most that a shard is built to hide.
             let mut aims = busy.iter().flat_map(|&site| [0, 1].map(|nth| (site, nth)));
             while links.len() < count {
-                let aim = if rng.f64() < AIMED_SHARE || roost_core::trial!("HOT", 0) > 0 { aims.next() } else { None };
+                let aim = if rng.f64() < AIMED_SHARE { aims.next() } else { None };
                 let (from, nth) = aim.unwrap_or_else(|| {
                     (rng.usize(map.sites()), rng.usize(..map.sites().len() - 1))
                 });

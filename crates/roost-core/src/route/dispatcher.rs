@@ -471,9 +471,6 @@ fn is_urgent(cx: &Context, envelope: &Envelope) -> bool {
         Content::Message(Message::CommitNews(CommitNews::Synced { entry, .. })) => {
             cx.map.has_shard(entry.shard) && cx.is_tight(target(), cx.map.shard_site(entry.shard))
         }
-        Content::Message(Message::Provisional(..)) => {
-            crate::trial!("UREPLY", 0) > 0 && cx.is_tight(target(), cx.site())
-        }
         _ => false,
     }
 }

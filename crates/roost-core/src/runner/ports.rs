@@ -87,13 +87,6 @@ impl Ports {
         }
     }
 
-    pub fn has_tight_call(&self, cx: &Context, id: RunnerId) -> bool {
-        self.ports[id.0].mail.iter().any(|it| {
-            matches!(it, OwnerMail::Delivery(_, (call, _)) if call.request.operation.writes()
-                && cx.map.find_node(call.reply_to.gateway).is_some_and(|it| cx.is_tight(it.site, cx.site())))
-        })
-    }
-
     pub fn has_mail(&self, cx: &Context, shards: &Shards, id: RunnerId) -> bool {
         let Port { mail, clock, .. } = &self.ports[id.0];
         !mail.is_empty() || shards.has_mail_for(id) || cx.clock.has_jumped_since(*clock)

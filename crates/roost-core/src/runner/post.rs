@@ -21,10 +21,6 @@ pub struct Parcel {
 }
 
 impl Parcel {
-    pub fn has_write(&self) -> bool {
-        self.mail.iter().any(|it| matches!(it, OwnerMail::Delivery(_, (call, _)) if call.request.operation.writes()))
-    }
-
     /// How many calls and other messages for objects it holds.
     pub fn calls(&self) -> usize {
         self.mail.len()
@@ -82,10 +78,6 @@ impl Report {
     /// What its runner has done since the last one.
     pub fn counters(&self) -> &Counters {
         &self.counters
-    }
-
-    pub fn is_hurried(&self) -> bool {
-        self.raft.is_hurried()
     }
 
     /// Whether it has anything for the node to send.

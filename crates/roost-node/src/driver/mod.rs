@@ -67,9 +67,6 @@ pub struct Driver {
     mid_round: Option<Instant>,
     /// The core has nothing to do before this, unless it is told something.
     core_due: Instant,
-    round_began: Instant,
-    sync_ends: Option<Instant>,
-    post_due: Option<Instant>,
     events: Vec<Event>,
     inputs: Vec<Input>,
     reports: Vec<Report>,
@@ -107,9 +104,6 @@ impl Driver {
             has_request: false,
             mid_round: None,
             core_due: Instant::default(),
-            round_began: Instant::default(),
-            sync_ends: None,
-            post_due: None,
             events: Vec::new(),
             inputs: Vec::new(),
             reports: Vec::new(),
@@ -137,8 +131,6 @@ impl Driver {
                 self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
             }
             self.cadence.follow_sync(&core);
-            self.round_began = began;
-            self.sync_ends = core.shards().storage().sync_ends_at();
         }
         let metrics = &self.node.metrics;
         let load = self.load.review(clock::instant(), metrics, &self.shards, &mut self.hold_ups);
@@ -154,20 +146,9 @@ impl Driver {
     /// Sends what is queued, and arranges to be woken.
     fn wait(&mut self, cx: &mut Context<'_>) {
         let links_due = self.links.transmit();
-        let nap = roost_core::trial_micros!("NAP", 0);
-        if !nap.is_zero() && self.cadence.is_busy(self.round_began) {
-            let now = clock::instant();
-            let sync = self.sync_ends.filter(|_| roost_core::trial!("NAPSYNC", 0) > 0);
-            let sooner = [Some(self.cadence.rests_until()).filter(|&at| at > self.round_began), sync];
-            let until = sooner.into_iter().flatten().fold(self.round_began + nap, Instant::min);
-            if now + Duration::from_micros(30) < until {
-                std::thread::sleep(until - now);
-            }
-        }
-        let links_due = links_due.min(self.post_due.unwrap_or(links_due));
         let is_resting = clock::instant() < self.cadence.rests_until();
         let listens = !is_resting || self.cadence.listens_in_rests();
-        let round_due = match listens && self.node.inbox.poll_events(cx, is_resting).is_ready() {
+        let round_due = match listens && self.node.inbox.poll_events(cx).is_ready() {
             true => Instant::default(),
             false if is_resting => self.cadence.rests_until(),
             false => self.core_due,
@@ -184,7 +165,7 @@ impl Driver {
         self.inputs.extend(self.disks.take_event().map(Input::Disk));
         self.links.receive(cx, &mut self.inputs);
         self.node.inbox.take(&mut self.events);
-        !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.batch_due().min(self.post_due.unwrap_or(Instant(u64::MAX)))
+        !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.batch_due()
     }
 
     /// Does all that costs no packet.
@@ -199,25 +180,9 @@ impl Driver {
         }
         self.events = events;
         self.take_reports(core);
-        let lead = roost_core::trial_micros!("HOLD", 0);
-        let post_at = self.cadence.rests_until() - lead;
-        if !lead.is_zero() && now.instant < post_at && !core.has_tight_parcel() {
-            self.post_due = core.has_parcels().then_some(post_at);
-        } else {
-            self.post_due = None;
-            self.shards.post(now.instant, core.take_parcels());
-        }
-        if roost_core::trial!("INLINE", 0) > 0 {
-            self.take_reports(core);
-        }
+        self.shards.post(now.instant, core.take_parcels());
         self.cadence.follow_sync(core);
         self.is_resting = clock::instant() < self.cadence.rests_until();
-        if !self.is_resting && (roost_core::trial!("AHEAD", 0) == 1 && self.links.are_lent() || roost_core::trial!("AHEAD", 0) == 2) {
-            core.rest(&mut self.outputs);
-            self.act_on_outputs(now.instant, core);
-            self.links.transmit_near();
-            return None;
-        }
         if self.is_resting {
             core.rest(&mut self.outputs);
             self.act_on_outputs(now.instant, core);
@@ -305,9 +270,6 @@ impl Driver {
         self.node.clients.time.follow(core.context());
         self.node.clients.elsewhere.follow(core.elsewhere(), self.node.folder());
         let watches = &self.node.exec.watch_mailbox;
-        if roost_core::trial!("KINDS", 0) > 0 {
-            count_kinds(now, core, &self.outputs, self.is_resting);
-        }
         for output in self.outputs.drain(..) {
             trace::on_output(&output);
             match output {
@@ -346,52 +308,4 @@ fn run_own_turns(node: &Front, seat: Seat, first: Turn, backlog: &mut Option<Ins
         });
     *backlog = ended.filter(|&at| at - started >= slice);
     ended.is_some()
-}
-
-fn count_kinds(now: Instant, core: &Node, outputs: &[Output], rests: bool) {
-    use std::collections::{BTreeMap, BTreeSet};
-    use roost_core::wire::envelope::Content;
-    use roost_core::wire::packet::DatagramBody;
-    use roost_core::wire::raft::{AppendKind, CommitNews, Rpc};
-    use roost_core::wire::Message;
-    static SEEN: parking_lot::Mutex<(u64, BTreeMap<String, u64>)> = parking_lot::Mutex::new((0, BTreeMap::new()));
-    let (cx, seen) = (core.context(), &mut *SEEN.lock());
-    *seen.1.entry(format!("r:{rests}")).or_default() += 1;
-    let mut packets = BTreeMap::<_, BTreeSet<char>>::new();
-    for output in outputs {
-        let Output::Send(peer, message) = output else { continue };
-        let mut kinds = Vec::new();
-        if message.datagram().is_some_and(|it| it.from != cx.me) {
-            kinds.push('X');
-        } else {
-            for part in message.between_members().iter().flat_map(|it| &it.messages) {
-                kinds.push(match &part.body {
-                    Rpc::AppendEntries(it) if matches!(it.kind, AppendKind::Entries { .. }) => 'E',
-                    Rpc::AppendEntries(_) => 'H',
-                    Rpc::AppendReply(_) => 'A',
-                    _ => 'k',
-                });
-            }
-            if let Some(DatagramBody::Packet(packet)) = message.datagram().map(|it| &it.body) {
-                kinds.extend(packet.envelopes.iter().map(|it| match &it.content {
-                    Content::Message(Message::Delivery(_)) => 'Q',
-                    Content::Message(message) if message.reply().is_some() => 'R',
-                    Content::Message(Message::CommitNews(CommitNews::Synced { .. })) => 'N',
-                    Content::Message(Message::CommitNews(CommitNews::Present { .. })) => 'P',
-                    Content::Message(Message::CommitNews(_)) => 'W',
-                    Content::Message(Message::Snapshot(_) | Message::SnapshotUnder(..)) => 'S',
-                    _ => 'o',
-                }));
-            }
-        }
-        kinds.iter().for_each(|it| *seen.1.entry(format!("m:{it}")).or_default() += 1);
-        packets.entry(*peer).or_default().extend(kinds);
-    }
-    for (peer, kinds) in packets {
-        let far = if cx.map.is_far_link(cx.me, peer) { "f" } else if rests { "u" } else { "p" };
-        *seen.1.entry(format!("{far}:{}", String::from_iter(kinds))).or_default() += 1;
-    }
-    if std::mem::replace(&mut seen.0, now.0 / 500_000_000) != seen.0 {
-        eprintln!("KINDS {:?}", std::mem::take(&mut seen.1));
-    }
 }

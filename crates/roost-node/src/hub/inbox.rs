@@ -40,8 +40,6 @@ struct State {
     events: Vec<Event>,
     /// Only while the driver waits. Otherwise it will look anyway, and a push wakes nobody.
     driver: Option<Waker>,
-    is_resting: bool,
-    is_pressing: bool,
 }
 
 impl Inbox {
@@ -49,21 +47,11 @@ impl Inbox {
         let driver = {
             let mut state = self.state.lock();
             state.events.push(event);
-            state.is_pressing = true;
             state.driver.take()
         };
         if let Some(driver) = driver {
             driver.wake();
         }
-    }
-
-    pub fn wake_unless_resting(&self) {
-        let driver = {
-            let mut state = self.state.lock();
-            state.events.push(Event::Wake);
-            if state.is_resting { None } else { state.driver.take() }
-        };
-        driver.into_iter().for_each(Waker::wake);
     }
 
     /// Called by a client thread, which it never holds up.
@@ -74,13 +62,9 @@ impl Inbox {
     fn push_to_tray(&self, now: impl FnOnce() -> Instant, request: Request, asker: Asker) {
         let mut tray = self.trays.here().lock();
         let is_first = tray.is_empty();
-        let is_quiet = roost_core::trial!("QUIET", 0) & 4 > 0;
-        let is_pressing = is_quiet && request.operation.writes();
         tray.push(now, request, asker);
         drop(tray);
-        if is_first && is_quiet && !is_pressing {
-            self.wake_unless_resting();
-        } else if is_first || is_pressing {
+        if is_first {
             self.push(Event::Wake);
         }
     }
@@ -91,10 +75,9 @@ impl Inbox {
     }
 
     /// Has the next event wake the driver, unless one has come already.
-    pub fn poll_events(&self, cx: &mut Context<'_>, is_resting: bool) -> Poll<()> {
+    pub fn poll_events(&self, cx: &mut Context<'_>) -> Poll<()> {
         let mut state = self.state.lock();
-        state.is_resting = is_resting;
-        if !state.events.is_empty() && (state.is_pressing || !is_resting) {
+        if !state.events.is_empty() {
             return Poll::Ready(());
         }
         state.driver = Some(cx.waker().clone());
@@ -105,7 +88,7 @@ impl Inbox {
     pub fn take(&self, empty: &mut Vec<Event>) {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.events, empty);
-        (state.driver, state.is_pressing) = (None, false);
+        state.driver = None;
         drop(state);
         // A request in a tray has been announced by an event, or is about to be.
         if !empty.is_empty() {

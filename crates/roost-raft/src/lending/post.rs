@@ -42,10 +42,6 @@ pub struct RaftReport {
 }
 
 impl RaftReport {
-    pub fn is_hurried(&self) -> bool {
-        self.outputs.iter().any(|it| matches!(it, ReplicaOutput::Hurry))
-    }
-
     pub fn has_outputs(&self) -> bool {
         !self.outputs.is_empty() || !self.returned.is_empty()
     }

@@ -117,7 +117,7 @@ impl Fanout {
         let ranked = followers.ranked(cx, peers, log);
         let is_unsteady = || ranked.iter().take(QUORUM - 1).any(|it| peers.is_unsteady(cx, it.1));
         let most = match self.hot.exceeds(cx.now.instant, HOT) {
-            true => roost_types::trial!("RACE", 5) as usize,
+            true => MEMBERS,
             false if is_busy && is_unsteady() => QUORUM,
             false => 0,
         };

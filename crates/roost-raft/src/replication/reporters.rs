@@ -22,7 +22,6 @@ pub struct Reporters {
     /// Those, and the other followers too once it is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
     was_late: bool,
-    pub has_racers: bool,
 }
 
 /// How much a gateway needs the leader's word.
@@ -38,7 +37,7 @@ pub enum Need {
 
 impl Reporters {
     pub fn new(pair: Pair) -> Self {
-        Self { pair, chosen: Racers::new(), asked: SmallVec::new(), was_late: false, has_racers: false }
+        Self { pair, chosen: Racers::new(), asked: SmallVec::new(), was_late: false }
     }
 
     pub fn are_asked(&self) -> bool {
@@ -63,7 +62,7 @@ impl Reporters {
     pub fn need(&self, has_answered: impl Fn(NodeId) -> bool) -> Need {
         if self.asked.iter().filter(|&&node| has_answered(node)).count() < QUORUM - 1 {
             Need::Surely
-        } else if self.was_late || self.asked.len() < QUORUM && !(self.has_racers && roost_types::trial!("LAZYWORD", 0) > 0) {
+        } else if self.was_late || self.asked.len() < QUORUM {
             Need::Perhaps
         } else {
             Need::Hardly

@@ -107,9 +107,7 @@ impl Forecast<'_> {
         let Self { cx, peers, followers, .. } = *self;
         let mut asked = racers.clone();
         asked.extend(pair.into_iter().filter(|it| !racers.contains(it)));
-        let two = roost_types::trial!("TWO", 0);
-        let most = if two == 2 || two == 1 && !self.is_tight(gateway) { 2 } else { QUORUM };
-        while asked.len() > most {
+        if asked.len() > QUORUM {
             let worst = (0..asked.len()).max_by_key(|&nth| {
                 let waited = followers.get(asked[nth]).map(|it| it.waited(cx.now.instant));
                 let latency = peers.latency(cx, asked[nth]).max(waited.unwrap_or_default());
@@ -293,7 +291,6 @@ impl Shortcuts {
             host.outbox.push(ReplicaOutput::Hurry);
         }
         due.iter_mut().for_each(|it| {
-            it.reporters.has_racers = racers.len() > 2;
             it.reporters.choose(|pair| forecast.reporters(it.gateway, pair, racers))
         });
         for of_entry in due.chunk_by_mut(|one, next| one.index == next.index) {

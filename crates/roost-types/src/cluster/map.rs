@@ -301,11 +301,6 @@ impl ClusterMap {
 
     /// The shard that an object normally has when it is in `site`.
     pub fn home_shard(&self, site: SiteId, object: &ObjectKey) -> Option<ShardId> {
-        if crate::trial!("HOT", 0) > 0
-            && let Some(rank) = ["s0", "s1", "s2", "s3", "s4", "s5"].iter().position(|it| object.id().ends_with(it))
-        {
-            return self.site(site).shards.get(rank % 3).copied();
-        }
         Slot::of(object).pick(&self.site(site).shards)
     }
 

@@ -30,15 +30,7 @@ impl SmoothBuyers {
         Self {
             rate,
             ranking,
-            homes: {
-                let mut homes = map.homes(rng);
-                for (nth, home) in [roost_core::trial!("HOME1", 9999), roost_core::trial!("HOME2", 9999)].into_iter().enumerate() {
-                    if let Some(at) = homes.iter().position(|&it| it as u64 == home) {
-                        homes.swap(nth, at);
-                    }
-                }
-                homes
-            },
+            homes: map.homes(rng),
             crowds: map.sites().map(|home| Crowd::around(map, home)).collect(),
             calls: Calls::new(map.sites().len()),
             created: 0,
@@ -67,8 +59,7 @@ impl SmoothBuyers {
 
 impl From<SmoothBuyers> for Buyers {
     fn from(buyers: SmoothBuyers) -> Self {
-        let ranks = if roost_core::trial!("HOT", 0) > 0 { 0..6 } else { BUSIEST };
-        let busiest = ranks.map(|rank| buyers.object(rank)).collect();
+        let busiest = BUSIEST.map(|rank| buyers.object(rank)).collect();
         Self { busiest, stream: Box::new(buyers) }
     }
 }
@@ -87,8 +78,6 @@ impl Stream for SmoothBuyers {
     fn next(&mut self, _at: f64, rng: &mut Rng) -> Option<Job> {
         let object = match rng.f64() {
             draw if draw < CREATE_SHARE => return self.create(rng),
-            draw if draw < CREATE_SHARE + roost_core::trial!("HOT", 0) as f64 / 100.0 => self.object(rng.u32(0..6)),
-            _ if roost_core::trial!("TAIL", 0) > 0 => self.object(crate::workloads::zipf(roost_core::trial!("TAIL", 0) as u32, self.ranking.objects, rng)),
             draw if draw < CREATE_SHARE + BUSIEST_SHARE => self.object(rng.u32(BUSIEST)),
             _ => self.object(self.ranking.in_tail(rng)),
         };

@@ -96,34 +96,7 @@ impl ShardThreads {
     pub fn post(&self, now: Instant, parcels: impl Iterator<Item = (RunnerId, Parcel)>) {
         let parcels = SmallVec::<[_; 4]>::from_iter(parcels);
         let mut state = self.state.lock();
-        let inline = roost_core::trial!("INLINE", 0) > 0;
-        let mut own = SmallVec::<[_; 4]>::new();
-        for (id, parcel) in parcels {
-            let is_idle = !state.rota.has(id.0) && state.mailboxes[id.0].wake_at().is_none_or(|at| at > now);
-            if inline && parcel.calls() == 0 && is_idle && !state.rota.is_heavy(id.0) {
-                state.rota.hold(id.0, true);
-                own.push((id.0, parcel));
-            } else {
-                state.mailboxes[id.0].parcels.push(parcel);
-            }
-        }
-        if !own.is_empty() {
-            state.add_due_runners(now);
-            self.wake_if_worth_it(state, now);
-            let mut ended = SmallVec::<[_; 4]>::new();
-            for (job, parcel) in own {
-                let (mut runner, now) = (self.runners[job].lock(), clock::now());
-                runner.handle(now, parcel);
-                ended.push((job, runner.flush(now), runner.wake_at()));
-            }
-            state = self.state.lock();
-            for (job, report, due) in ended {
-                state.mailboxes[job].end_step(Duration::ZERO, due, now);
-                state.reports.push(report);
-                state.rota.hold(job, false);
-            }
-            self.has_reports.store(true, Release);
-        }
+        parcels.into_iter().for_each(|(id, parcel)| state.mailboxes[id.0].parcels.push(parcel));
         state.add_due_runners(now);
         if self.node.views.storage().has_long_backlog() {
             state.rota.add(self.runners.len());
@@ -181,17 +154,12 @@ impl ShardThreads {
             };
             let (now, mut state) = (clock::instant(), self.state.lock());
             state.mailboxes[job].end_step(now - began, due, now);
-            let may_wait = match roost_core::trial!("QUIET", 0) & 3 {
-                0 => false,
-                1 => !report.has_outputs(),
-                _ => !report.is_hurried(),
-            };
             state.reports.push(report);
             self.has_reports.store(true, Release);
             // Before the driver is woken, which must then see when the runner is due.
             state.rota.finish(number, now);
             drop(state);
-            if may_wait { inbox.wake_unless_resting() } else { inbox.push(Event::Wake) }
+            inbox.push(Event::Wake);
             let hold_up = hold_ups.end_round(began);
             hold_up.into_iter().for_each(|it| inbox.push(Event::Input(Input::HeldUp(it))));
         }
@@ -256,7 +224,7 @@ impl Mailbox {
     fn begin_step(&mut self) -> (Vec<Parcel>, Duration) {
         let was_behind = std::mem::replace(&mut self.is_behind, true);
         self.full_steps = if was_behind { self.full_steps.saturating_add(1) } else { 0 };
-        let slice = if self.full_steps < FULL_STEPS_FOR_LONG_SLICES { roost_core::trial_micros!("SLICE", 250) } else { 2 * SLICE };
+        let slice = if self.full_steps < FULL_STEPS_FOR_LONG_SLICES { SLICE } else { 2 * SLICE };
         (std::mem::take(&mut self.parcels), slice)
     }
 

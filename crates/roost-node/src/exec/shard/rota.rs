@@ -72,14 +72,6 @@ impl Rota {
         self.jobs[job].is_added
     }
 
-    pub fn is_heavy(&self, job: usize) -> bool {
-        self.jobs[job].home().is_some()
-    }
-
-    pub fn hold(&mut self, job: usize, is_held: bool) {
-        self.jobs[job].is_added = is_held;
-    }
-
     pub fn add(&mut self, job: usize) {
         if !std::mem::replace(&mut self.jobs[job].is_added, true) {
             self.waiting.push_back(job);
@@ -123,7 +115,7 @@ impl Rota {
         let mut free_in =
             SmallVec::<[_; 8]>::from_iter((0..self.threads.len()).filter_map(free_in));
         self.waiting.iter().filter(|&&job| self.awaited_by(job).is_none()).any(|&job| {
-            let soonest = free_in.iter_mut().min().filter(|wait| **wait <= roost_core::trial_micros!("ROTAWAIT", 80));
+            let soonest = free_in.iter_mut().min().filter(|wait| **wait <= LONGEST_WAIT);
             soonest.map(|wait| *wait += self.jobs[job].usual).is_none()
         })
     }

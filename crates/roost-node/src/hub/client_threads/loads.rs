@@ -112,7 +112,7 @@ impl Loads {
             self.weigh(now, weighed);
             let total: f32 = weighed.1.iter().sum();
             let suffices =
-                |&width: &usize| all.is_multiple_of(width) && total < roost_core::trial!("CBUSY", 50) as f32 / 100.0 * width as f32;
+                |&width: &usize| all.is_multiple_of(width) && total < BUSY * width as f32;
             let before = self.width.swap((1..all).find(suffices).unwrap_or(all.max(1)), Relaxed);
             if before < all {
                 // These are the loads of threads that it is about to leave.
