@@ -33,8 +33,9 @@ pub struct NetState {
     /// Peers tell each other of blocks and builds.
     exec: Exec,
     far: Option<Arc<LinkPort>>,
+    sides: Vec<Side>,
     /// By [`Side`].
-    for_links: [Mutex<Vec<LinkEvent>>; 2],
+    for_links: [Mutex<Vec<LinkEvent>>; 3],
     pub errands: Errands,
     pub faults: Mutex<FaultsInForce>,
     pub informed: Informed,
@@ -45,6 +46,8 @@ pub struct NetState {
 enum Side {
     /// The driver has them, unless it has lent them out.
     Near,
+    /// Half of the near links, on a node that has the cores to lend them.
+    OtherNear,
     Far,
 }
 
@@ -63,7 +66,14 @@ enum LinkEvent {
 
 impl Net {
     pub fn open(exec: &Exec, faults: FaultsInForce, far: Option<Arc<LinkPort>>) -> Self {
+        let has_halves = exec.folder().settings.threads.may_lend_links();
+        let sides = [
+            Some(Side::Near),
+            has_halves.then_some(Side::OtherNear),
+            far.as_ref().map(|_| Side::Far),
+        ];
         Self::new(NetState {
+            sides: sides.into_iter().flatten().collect(),
             hub: Hub::clone(exec),
             exec: exec.clone(),
             far,
@@ -99,13 +109,16 @@ impl Net {
         open
     }
 
-    fn sides(&self) -> &'static [Side] {
-        if self.far.is_some() { &[Side::Near, Side::Far] } else { &[Side::Near] }
+    fn sides(&self) -> &[Side] {
+        &self.sides
     }
 
     fn side_of(&self, map: &ClusterMap, peer: NodeId) -> Side {
+        // Unlike the last bit, this also halves every second or fourth node, as a lane has them.
+        let is_other = peer.0.count_ones() % 2 == 1 && self.sides.contains(&Side::OtherNear);
         match self.far.is_some() && map.is_far_link(self.me(), peer) {
             true => Side::Far,
+            false if is_other => Side::OtherNear,
             false => Side::Near,
         }
     }
@@ -117,7 +130,7 @@ impl Net {
     fn tell(&self, side: Side, event: LinkEvent) {
         self.for_links[side as usize].lock().push(event);
         match side {
-            Side::Near => self.inbox.push(Event::ForLinks),
+            Side::Near | Side::OtherNear => self.inbox.push(Event::ForLinks),
             Side::Far => self.wake_far_thread(),
         }
     }

@@ -6,6 +6,7 @@
 //! [Far links](roost_core::cluster::ClusterMap::is_far_link) and all handshakes have
 //! [a thread of their own](far). The driver serves the near ones itself, [unless that makes it slow](lending).
 
+mod busy_meter;
 mod connect;
 mod early_news;
 mod far;
@@ -15,6 +16,7 @@ mod golden;
 mod handshake;
 mod in_transit;
 mod lending;
+mod near;
 #[cfg(feature = "next-release")]
 mod next_release;
 mod outbox;
@@ -31,35 +33,35 @@ pub use early_news::tell_neighbours;
 pub use far::serve;
 pub use fault_sync::{save_faults, take_up_missed_faults};
 use lending::Lender;
+use near::NearLinks;
 use roost_config::ClusterConfig;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage};
 use roost_core::time::Instant;
 use set::LinkSet;
 
-use crate::net::port::LinkPort;
 use crate::net::{Net, Side};
 
 /// All links, as the driver sees them.
 pub struct Links {
     node: Net,
-    /// `None` while they are lent.
-    near: Option<LinkSet>,
+    /// By [`Side`]: both halves, or all in one.
+    near: Vec<NearLinks>,
     lender: Option<Lender>,
     /// The core has been given its map.
     config: Arc<ClusterConfig>,
-    /// For other threads, until the next [`Self::transmit`].
-    lent_messages: Vec<(NodeId, PeerMessage)>,
+    /// For the far thread, until the next [`Self::transmit`].
     far_messages: Vec<(NodeId, PeerMessage)>,
 }
 
 impl Links {
     pub fn new(node: Net) -> io::Result<Self> {
-        let near = Some(LinkSet::new(node.clone(), Side::Near));
-        let lender = node.folder().settings.threads.may_lend_links().then(Lender::start);
-        let (lent_messages, far_messages) = Default::default();
+        let sides = node.sides().iter().filter(|&&side| side != Side::Far);
+        let may_lend = node.folder().settings.threads.may_lend_links();
+        let near = sides.map(|&side| NearLinks::new(LinkSet::new(node.clone(), side), may_lend));
+        let (near, lender) = (near.collect::<io::Result<_>>()?, may_lend.then(Lender::default));
         let config = node.folder().config();
-        Ok(Self { node, config, near, lender: lender.transpose()?, lent_messages, far_messages })
+        Ok(Self { node, config, near, lender, far_messages: Vec::new() })
     }
 
     /// Appends all that has come by near links, and then a portion of the rest. A peer's new map is
@@ -67,22 +69,16 @@ impl Links {
     /// does not know yet.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
         let first = inputs.len();
-        self.lender.iter_mut().for_each(Lender::begin_round);
-        if let Some(lender) = self.lender.as_mut().filter(|_| self.lent_messages.is_empty()) {
-            lender.review(cx, &mut self.near, inputs);
-        }
-        match &mut self.near {
-            Some(near) => near.receive(cx, inputs),
-            None => self.borrower().take_all(cx, inputs),
-        }
+        self.lender.iter_mut().for_each(|it| it.begin_round(cx, &mut self.near, inputs));
+        self.near.iter_mut().for_each(|near| near.receive(cx, inputs));
         self.node.far.iter().for_each(|far| far.take_portion(cx, inputs));
 
         let config = self.node.folder().glance();
         if !Arc::ptr_eq(&config, &self.config) {
             self.config = Arc::clone(&config);
             inputs.insert(first, Input::Map(Arc::clone(&config.map)));
-            self.near.iter_mut().for_each(LinkSet::follow_config);
-            self.ports().for_each(|port| port.wake());
+            self.near.iter_mut().for_each(NearLinks::follow_config);
+            self.node.wake_far_thread();
         }
         // Another thread may have read it before its sender was fenced.
         inputs.retain(|input| !matches!(input, Input::Peer(from, _) if !config.admits(*from)));
@@ -90,49 +86,53 @@ impl Links {
 
     /// Whether [`Self::receive`] has work.
     pub fn has_news(&self) -> bool {
-        self.near.as_ref().map_or_else(|| self.borrower().has_arrivals(), LinkSet::has_news)
+        self.near.iter().any(NearLinks::has_news)
             || self.node.far.as_ref().is_some_and(|far| far.has_arrivals())
     }
 
     pub fn take_events(&mut self) {
-        match &mut self.near {
-            Some(near) => near.take_events(),
-            None => self.borrower().wake(),
-        }
+        self.near.iter_mut().for_each(NearLinks::take_events);
     }
 
     /// Queues a message for [`Self::transmit`].
     pub fn send(&mut self, now: Instant, peer: NodeId, message: PeerMessage) {
-        match (self.node.side_of(&self.config.map, peer), &mut self.near) {
-            (Side::Near, Some(near)) => near.send(now, peer, &message),
-            (Side::Near, None) => self.lent_messages.push((peer, message)),
-            (Side::Far, _) => self.far_messages.push((peer, message)),
+        match self.node.side_of(&self.config.map, peer) {
+            Side::Far => self.far_messages.push((peer, message)),
+            side => self.near[side as usize].send(now, peer, message),
         }
     }
 
     /// Writes all that is due, and says when there is next something to write or to receive.
     pub fn transmit(&mut self) -> Instant {
-        let due = self.near.as_mut().map_or(Instant(u64::MAX), LinkSet::transmit);
-        let lent = self.lender.as_ref().map_or(0, |it| it.port.send(&mut self.lent_messages));
+        let due = self.transmit_near();
         let far = self.node.far.as_ref().map_or(0, |port| port.send(&mut self.far_messages));
-        if lent + far > 0 {
-            self.node.metrics.messages_dropped.add((lent + far) as u64);
-        }
+        self.count_dropped(far);
         self.lender.iter_mut().for_each(Lender::end_round);
         due
     }
 
-    fn ports(&self) -> impl Iterator<Item = &Arc<LinkPort>> {
-        self.lender.iter().map(|it| &it.port).chain(&self.node.far)
+    /// Whether the driver has proved too slow to serve them all.
+    pub fn are_lent(&self) -> bool {
+        self.near.iter().any(NearLinks::are_lent)
     }
 
-    fn borrower(&self) -> &LinkPort {
-        &self.lender.as_ref().expect("it has lent the near links").port
+    /// As [`Self::transmit`], in mid-round and only for near links.
+    pub fn transmit_near(&mut self) -> Instant {
+        let dropped = self.near.iter_mut().map(NearLinks::pass_on).sum();
+        self.count_dropped(dropped);
+        let due = self.near.iter_mut().filter_map(NearLinks::transmit).min();
+        due.unwrap_or(Instant(u64::MAX))
+    }
+
+    fn count_dropped(&self, messages: usize) {
+        if messages > 0 {
+            self.node.metrics.messages_dropped.add(messages as u64);
+        }
     }
 }
 
 impl Drop for Links {
     fn drop(&mut self) {
-        self.ports().for_each(|port| port.stop());
+        self.node.far.iter().for_each(|port| port.stop());
     }
 }

@@ -131,7 +131,7 @@ impl LinkSet {
         }
         let now = clock::instant();
         while let Some((arrival, peer, message)) = self.in_transit.pop(now) {
-            if self.side == Side::Near {
+            if self.side != Side::Far {
                 trace::on_taken(arrival, &message);
             }
             self.on_message(peer, message, inputs);
