@@ -206,7 +206,13 @@ impl Write for Writer<'_, '_> {
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match Pin::new(&mut *self.0).poll_write_vectored(self.1, slices) {
+        let socket = Pin::new(&mut *self.0);
+        // Most packets are one record, and `send` skips the kernel's layer for files.
+        let written = match slices {
+            [record] => socket.poll_write(self.1, record),
+            records => socket.poll_write_vectored(self.1, records),
+        };
+        match written {
             Poll::Ready(written) => written,
             Poll::Pending => Err(ErrorKind::WouldBlock.into()),
         }
