@@ -289,8 +289,8 @@ impl Node {
         self.hand_over(outputs);
     }
 
-    /// Ends a round in a rest: sends what [tight](Context::is_tight) writes wait for, starts any sync and
-    /// answers. A node that runs its own turns has no time for more packets.
+    /// Ends a round in a rest, or goes ahead of a flush: sends what [tight](Context::is_tight) writes wait
+    /// for, starts any sync and answers. A node that runs its own turns has no time for more packets.
     pub fn rest(&mut self, outputs: &mut Vec<Output>) {
         if self.own_runner.is_none() && !self.cx.must_spare_network() {
             self.shards.flush_urgent(&mut self.cx, URGENT_GAP);

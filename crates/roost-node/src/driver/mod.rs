@@ -188,7 +188,12 @@ impl Driver {
             self.act_on_outputs(now.instant, core);
             return None;
         }
-        if self.cadence.answers_early() {
+        if self.cadence.answers_early() && self.links.are_lent() {
+            // Such a driver seldom rests. Its threads write what is urgent while it makes the batch.
+            core.rest(&mut self.outputs);
+            self.act_on_outputs(now.instant, core);
+            self.links.transmit_near();
+        } else if self.cadence.answers_early() {
             core.start_sync_and_answer(&mut self.outputs);
             self.act_on_outputs(now.instant, core);
         }
