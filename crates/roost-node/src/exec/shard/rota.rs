@@ -10,8 +10,11 @@ use std::time::Duration;
 use roost_core::time::Instant;
 use smallvec::SmallVec;
 
-/// A thread takes about half of this to wake. See journal/work-off-the-driver.md.
-const LONGEST_WAIT: Duration = Duration::from_micros(80);
+/// Waking takes far less, but leaves the caches cold, and most entries wait for a batch anyway. A calm
+/// node's steps then share one thread. See journal/lighter-owners.md.
+const LONGEST_WAIT: Duration = Duration::from_micros(300);
+/// A longer step counts as this, so that one slow handler is soon forgotten.
+const LONGEST_STEP: Duration = Duration::from_micros(640);
 
 /// A job is heavy from this share of a thread, over about so long.
 const HEAVY: f32 = 0.25;
@@ -151,8 +154,7 @@ impl Rota {
     pub fn finish(&mut self, thread: usize, now: Instant) {
         if let Thread::Busy { job, since } = self.threads[thread] {
             let Job { usual, load, ended, .. } = self.jobs[job];
-            // Bounded, so that one slow handler is soon forgotten.
-            let took = (now - since).min(8 * LONGEST_WAIT);
+            let took = (now - since).min(LONGEST_STEP);
             let kept = 1.0 - (now - ended).min(WEIGHED_OVER).div_duration_f32(WEIGHED_OVER);
             let (usual, load) =
                 ((usual * 3 + took) / 4, load * kept + took.div_duration_f32(WEIGHED_OVER));
@@ -188,12 +190,12 @@ mod tests {
 
     #[test]
     fn short_jobs_share_one_thread() {
-        assert_eq!(begin(&mut rota(&[20; 4]), &[0, 1, 2, 3], at(0)), [0]);
+        assert_eq!(begin(&mut rota(&[75; 4]), &[0, 1, 2, 3], at(0)), [0]);
     }
 
     #[test]
     fn each_long_job_has_a_thread_to_itself() {
-        assert_eq!(begin(&mut rota(&[250, 250, 20, 20]), &[0, 1, 2, 3], at(0)), [0, 1, 2]);
+        assert_eq!(begin(&mut rota(&[350, 350, 20, 20]), &[0, 1, 2, 3], at(0)), [0, 1, 2]);
     }
 
     #[test]
@@ -201,7 +203,7 @@ mod tests {
         let mut rota = rota(&[20; 2]);
         assert_eq!(begin(&mut rota, &[0, 1], at(0)), [0]);
         assert!(rota.holds_back());
-        assert_eq!(begin(&mut rota, &[], at(200)), [1]);
+        assert_eq!(begin(&mut rota, &[], at(350)), [1]);
         assert!(!rota.holds_back());
     }
 

@@ -21,6 +21,9 @@ use roost_core::time::Instant;
 pub const WEIGHED_OVER: Duration = Duration::from_millis(100);
 /// A thread with less than this keeps nobody waiting.
 const BUSY: f32 = 0.5;
+/// Connections gather while that leaves each thread with less than this. Their load falls by a quarter as
+/// they do, since it is woken less. See journal/lighter-owners.md.
+const GATHERED: f32 = 0.7;
 /// A lighter connection stays where it is. Such ones come in crowds, which are even by their number.
 pub const WORTH_MOVING: f32 = 0.005;
 /// A connection's own load leaves out its snapshot reads and its wake-ups.
@@ -112,7 +115,7 @@ impl Loads {
             self.weigh(now, weighed);
             let total: f32 = weighed.1.iter().sum();
             let suffices =
-                |&width: &usize| all.is_multiple_of(width) && total < BUSY * width as f32;
+                |&width: &usize| all.is_multiple_of(width) && total < GATHERED * width as f32;
             let before = self.width.swap((1..all).find(suffices).unwrap_or(all.max(1)), Relaxed);
             if before < all {
                 // These are the loads of threads that it is about to leave.
@@ -184,8 +187,10 @@ mod tests {
     }
 
     #[test]
-    fn connections_gather_evenly_on_as_few_threads_as_stay_under_half_busy() {
-        for (load, threads) in [(0.1, [0; 4]), (0.2, [0, 1, 0, 1]), (0.3, [0, 1, 2, 3])] {
+    fn connections_gather_evenly_on_as_few_threads_as_keep_time_to_spare() {
+        for (load, threads) in
+            [(0.17, [0; 4]), (0.18, [0, 1, 0, 1]), (0.34, [0, 1, 0, 1]), (0.36, [0, 1, 2, 3])]
+        {
             let (loads, now) = after_a_span_at(load);
             assert_eq!(threads_of_four(&loads, now), threads);
         }
