@@ -32,8 +32,6 @@ use crate::io::Output;
 const SPACING: Duration = Duration::from_micros(160);
 /// From the start of one batch to that of the next. A write passes through four or five.
 const LONGEST: Duration = Duration::from_micros(640);
-/// A driver that runs no handlers and serves no clients has the time for more batches.
-const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(440);
 /// A rest is shortened or lengthened by this part of it at most, to end with a sync.
 const PLAY: u32 = 4;
 /// The least time between a link's last packet and an urgent one.
@@ -120,8 +118,7 @@ impl Cadence {
         (self.play, self.awaits_sync) = Default::default();
         self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
-            let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
-            let rest = (SPACING * packets).min(longest);
+            let rest = (SPACING * packets).min(LONGEST);
             (self.rest_ends, self.play) = (began + rest, rest / PLAY);
         }
     }
@@ -163,12 +160,6 @@ mod tests {
     #[test]
     fn a_busy_node_rests_for_its_packets_but_never_for_long() {
         assert_eq!([1, 3, 30].map(|packets| Node::new().run(1000, packets, 10)), [160, 480, 640]);
-    }
-
-    #[test]
-    fn shard_threads_shorten_the_longest_rest() {
-        let threaded = || Node { cadence: Cadence::new(2), ..Node::new() };
-        assert_eq!([1, 3, 30].map(|packets| threaded().run(1000, packets, 10)), [160, 440, 440]);
     }
 
     #[test]
