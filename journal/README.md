@@ -193,6 +193,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cost-of-the-first-fixes](cost-of-the-first-fixes.md) | The on-sale in one metro, before and after the first fixes of 0.6.0 |
 | [after-a-new-owner](after-a-new-owner.md) | Why orphans waited long after the election, and what resumes their calls sooner |
 | [busy-link-threads](busy-link-threads.md) | Why priorities, sending in mid-round and a second thread for links were not kept, and what longer rests gain |
+| [lighter-owners](lighter-owners.md) | Near links on two threads, fewer threads on calm nodes, one length of rest, and a dozen options that lost |
 | [flat-profiles](flat-profiles.md) | Three small cuts, three that lost, and what is full at the door, on a hot object and in TypeScript |
 | [short-rounds](short-rounds.md) | Only packets wait for a rest, the node holds provisional replies, and what still fills a driver |
 | [far-links](far-links.md) | Far links get a thread and a beat, a full driver lends out its near ones, and copies cross once |

@@ -38,3 +38,5 @@ So seed 8312 collapses without them too, at `ams7` and `ams5`, and the pair abov
 - We took a collapse in one model run of 22 for a rarity. It was the largest thing in the way of the target.
 
 Next, trace that collapse with seed 8312, where it came in three runs of four. Then bring the seven back one at a time.
+
+Those commits were since lost. The first three were [written again and timed](lighter-owners.md).
