@@ -223,8 +223,7 @@ impl Lease {
         followers: &Followers,
         log: &Log,
     ) -> Option<PromiseLength> {
-        if !self.rate.exceeds(cx.now.instant, BUSY) || cx.must_spare_network() || cx.is_overworked()
-        {
+        if !self.rate.exceeds(cx.now.instant, BUSY) || cx.is_overworked() {
             return None;
         }
         let Some(&(latency, _)) = followers.ranked(cx, peers, log).get(QUORUM - 2) else {

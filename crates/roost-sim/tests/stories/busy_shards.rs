@@ -102,6 +102,28 @@ fn a_busy_shard_fails_over_in_under_a_third_of_a_second() {
     }
 }
 
+#[test]
+fn a_network_that_was_full_deposes_no_leader_and_does_not_make_promises_the_longest() {
+    for seed in 0..3 {
+        let mut sim = Sim::in_world(Seed(seed), &metros(&[7]), 1);
+        let mut load = Load::on(&mut sim, &["nyc1", "nyc2"], &["nyc4", "nyc5", "nyc7"]);
+        let (before, leader) = (failovers(&sim), sim.node("nyc1"));
+        for (packets_per_second, span) in [(1000, secs(3)), (1_000_000, ms(1500))] {
+            sim.nodes().for_each(|id| sim.cap_network(id, packets_per_second));
+            load.run_for(&mut sim, span);
+        }
+        assert_eq!(failovers(&sim), before);
+        assert!(sim.core(leader).unwrap().context().must_spare_network());
+
+        load.waits.clear();
+        sim.kill(leader);
+        load.run_for(&mut sim, ms(1500));
+        let wait = load.take_longest_wait(&sim);
+        assert!(wait < ms(800), "seed {seed}: an orphan waited {wait:?}");
+        sim.finish();
+    }
+}
+
 /// A gateway beside a lost site takes that site's clients too, so it has several times its usual peak.
 #[test]
 fn a_crowded_gateways_backlog_leaves_sooner_than_it_gathered() {
