@@ -11,7 +11,7 @@ use std::time::Duration;
 use roost_core::io::Input;
 use roost_core::time::Instant;
 
-use super::busy_meter::BusyMeter;
+use super::busy_meter::{Busy, BusyMeter, LEAST_BUSY};
 use super::near::NearLinks;
 use crate::clock;
 
@@ -23,8 +23,6 @@ const LONGEST_WAIT: Duration = Duration::from_micros(70);
 const LONGEST_WAIT_ALONE: Duration = LONGEST_WAIT.saturating_mul(2);
 /// A driver that is this quick has the time for another half of the links.
 const SHORT_WAIT: Duration = Duration::from_micros(35);
-/// Of a core. A driver that has used less is slow for want of a core, which another thread would not mend.
-const LEAST_BUSY: f64 = 0.6;
 /// A longer round counts as this, so that one stall moves no link.
 const LONGEST_ROUND: Duration = Duration::from_millis(1);
 /// Of a core, for the driver and a thread together. One needs about a quarter less, since it is woken less.
@@ -45,6 +43,10 @@ pub struct Lender {
 struct Strain {
     /// Of a core.
     busy: f64,
+    /// With the time that was withheld from it.
+    wanted: f64,
+    /// It cannot keep up. Short of that, a thread whose host stalls it too would not help.
+    is_starved: bool,
     mean_wait: Duration,
 }
 
@@ -57,9 +59,14 @@ impl Lender {
         inputs: &mut Vec<Input>,
     ) {
         self.round_began = clock::instant();
-        let Some((busy, span)) = self.meter.review(self.round_began) else { return };
+        let Some(Busy { span, wanted, ran: busy, is_starved }) =
+            self.meter.review(self.round_began, clock::thread_time)
+        else {
+            return;
+        };
         let mean_wait = std::mem::take(&mut self.waits) / span.as_secs_f64();
-        let strain = Strain { busy, mean_wait: Duration::from_secs_f64(mean_wait) };
+        let strain =
+            Strain { busy, wanted, is_starved, mean_wait: Duration::from_secs_f64(mean_wait) };
         // No test can count on filling a driver, so in their builds the links also move by turns.
         self.reviews += 1;
         let is_drill = cfg!(debug_assertions) && self.reviews % 10 >= 8;
@@ -72,7 +79,9 @@ impl Lender {
     }
 
     pub fn end_round(&mut self) {
-        let took = (clock::instant() - self.round_began).min(LONGEST_ROUND);
+        let now = clock::instant();
+        self.meter.count_round(self.round_began, now);
+        let took = (now - self.round_began).min(LONGEST_ROUND);
         self.waits += took.as_secs_f64().powi(2) / 2.0;
     }
 }
@@ -80,12 +89,12 @@ impl Lender {
 impl Strain {
     fn calls_for_loan(self, has_lent: bool) -> bool {
         let longest = if has_lent { LONGEST_WAIT } else { LONGEST_WAIT_ALONE };
-        self.mean_wait >= longest && self.busy >= LEAST_BUSY
+        self.is_starved || self.mean_wait >= longest && self.busy >= LEAST_BUSY
     }
 
     /// For links that keep their `thread` busy for that share of a core.
     fn has_room_for(self, thread: f64) -> bool {
-        self.mean_wait < SHORT_WAIT || self.busy + thread < FITS_IN_ONE
+        !self.is_starved && (self.mean_wait < SHORT_WAIT || self.wanted + thread < FITS_IN_ONE)
     }
 }
 
@@ -94,7 +103,7 @@ mod tests {
     use super::*;
 
     fn strain(busy: f64, micros: u64) -> Strain {
-        Strain { busy, mean_wait: Duration::from_micros(micros) }
+        Strain { busy, wanted: busy, is_starved: false, mean_wait: Duration::from_micros(micros) }
     }
 
     #[test]
@@ -116,5 +125,12 @@ mod tests {
         let starved = strain(0.25, 400);
         assert!(!starved.calls_for_loan(false) && !starved.calls_for_loan(true));
         assert!(starved.has_room_for(0.2));
+    }
+
+    #[test]
+    fn one_that_cannot_keep_up_lends_however_little_it_is_given() {
+        let full = Strain { wanted: 1.0, is_starved: true, ..strain(0.3, 30) };
+        assert!(full.calls_for_loan(false) && !full.has_room_for(0.2));
+        assert!(!Strain { wanted: 0.75, ..strain(0.5, 60) }.has_room_for(0.4));
     }
 }

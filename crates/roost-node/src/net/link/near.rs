@@ -164,7 +164,10 @@ impl Loan {
         if !std::mem::replace(&mut self.has_moved, true) {
             links.move_to_this_thread();
         }
-        self.busy = self.meter.review(clock::instant()).map(|(busy, _)| busy).or(self.busy);
-        Some(thread.go_round(cx, links))
+        let began = clock::instant();
+        self.busy = self.meter.review(began, clock::thread_time).map(|it| it.wanted).or(self.busy);
+        let due = thread.go_round(cx, links);
+        self.meter.count_round(began, clock::instant());
+        Some(due)
     }
 }
