@@ -12,7 +12,7 @@ Found by reasoning, by the model that fixed [flattened options](flattened-option
 
 **A second pass.** Past schema 1, a value with all of the earlier variant's members and one more is just what a dropped member leaves. So there, taking `deny_unknown_fields` off that variant still lost the member. To wait would stop each migration that drops a member of such an enum.
 A reviewing model saw that the builds differ though the rows do not. Strictness before a catch-all is now [a hazard's record](value-rounds-stored-json.md), and a build past schema 1 that gives it up is refused until `roost retire` names the place.
-At schema 1 the build is still admitted, since such rows wait. The record then goes on saying that the variant was strict, so a later rise is refused. Variants are known by position, so a higher schema that also reorders them is compared wrongly.
+At schema 1 the build is still admitted, since such rows wait. The record then goes on saying that the variant was strict, so a later rise is refused. A higher schema that also reorders them has [a rule of its own](reordered-variants-hide-a-hazard.md).
 
 **Cost.** In such an enum, a row can wait without need if a higher schema has dropped one member and the row leaves another out. A migration that has mended every row still needs one `roost retire` to make the variant lax.
 

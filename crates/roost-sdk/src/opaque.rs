@@ -12,8 +12,8 @@ pub const OPAQUE: &str = "x-opaque";
 /// A value whose type has serde's traits but no JSON schema, such as one from another crate. It is
 /// stored just as `T` is.
 ///
-/// **Roost checks nothing inside it.** No build is refused for a change to `T`, and a build that lacks
-/// one of its members drops that member when it writes the value again.
+/// No build is refused for a change to `T`. A turn that meets a member which `T` would drop waits, until
+/// a build has that member or it is retired. A null does not count, and a flattened `Opaque` is not guarded.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

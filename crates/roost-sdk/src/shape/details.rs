@@ -243,9 +243,11 @@ impl Details {
     }
 
     fn objections_to_rise(&self, built: &Self, retired: &BTreeSet<String>) -> Vec<String> {
-        let risen = built.rows.iter().filter_map(|(class, (schema, built))| {
+        let risen = built.rows.iter().filter_map(|(class, (schema, facts))| {
             let (_, recorded) = self.rows.get(class).filter(|(stored, _)| stored < schema)?;
-            Some(recorded.objections_to_rise(built, retired))
+            let (was, is) = (&self.restrictions, &built.restrictions);
+            let endangered = was.rows_endangered_by_new_order(is, [recorded, facts], retired);
+            Some(recorded.objections_to_rise(facts, retired).into_iter().chain(endangered))
         });
         risen.flatten().collect()
     }

@@ -356,6 +356,19 @@ impl Facts {
         self.spot(path, way).into_iter().flat_map(members).cloned().collect()
     }
 
+    /// The paths of the members of each untagged variant that leads to the place, or is there.
+    pub fn members_of_variants_to(&self, path: &str, way: &str) -> BTreeSet<String> {
+        let leading = self.spots().filter(|&(outer, start, _)| {
+            let rest = way.strip_prefix(&start[..]);
+            (outer == path || is_inside(path, outer))
+                && rest.is_some_and(|it| it.is_empty() || it.starts_with(['/', '[']))
+                && without_positions(start) != *start
+        });
+        leading
+            .flat_map(|(path, _, it)| members(it).map(move |it| format!("{path}.{it}")))
+            .collect()
+    }
+
     pub fn may_have_map(&self, path: &str, way: &str) -> bool {
         self.has_member(path, way, OTHER_MEMBERS)
             || self.spot(path, way).is_some_and(|it| it.contains(&Fact::Hidden))
@@ -423,6 +436,13 @@ impl Facts {
         self.spots()
             .filter_map(|(path, way, ours)| Some(((path, way), ours, other.spot(path, way)?)))
     }
+}
+
+/// An untagged enum's variants have only their positions for names.
+pub fn without_positions(way: &str) -> String {
+    let steps =
+        way.split('/').map(|it| it.trim_start_matches(|letter: char| letter.is_ascii_digit()));
+    Vec::from_iter(steps).join("/")
 }
 
 fn members(spot: &Spot) -> impl Iterator<Item = &String> {

@@ -1,8 +1,8 @@
 //! Finds a member that a type has, and yet passes over in one value.
 //!
 //! serde reads a flattened option as `None` if anything in it fails, and an untagged enum as the first
-//! variant that does not fail. No shape shows when, so the type itself is asked. A member is ignored
-//! if it is not written again, and to spoil it changes nothing of what is read.
+//! variant that does not fail. No shape shows when, nor what an opaque type reads, so the type itself
+//! is asked. A member is ignored if it is not written again, and to spoil it changes nothing of what is read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,7 +40,8 @@ impl Risk {
             !it.required && !it.has_default && !matches!(it.shape, Shape::Option(_))
         };
         let has_integer_keys = |it: &Shape| matches!(it, Shape::Map { integer_keys: true, .. });
-        if read.has(&Shape::is_untagged) || read.has_member(may_be_required_in_an_option) {
+        let may_ignore = |it: &Shape| it.is_untagged() || *it == Shape::Unknown;
+        if read.has(&may_ignore) || read.has_member(may_be_required_in_an_option) {
             Self::InLaterBuilds
         } else if written.has_member(|it| !it.required) || written.has(&has_integer_keys) {
             Self::AsWritten
@@ -130,6 +131,7 @@ impl<'a> Search<'a> {
         }
         let (mut given, kept) = (text::members(given)?, BTreeMap::from_iter(text::members(kept)?));
         let read = read.of_texts(&given);
+        let is_opaque = read.may_be(|it| *it == Shape::Unknown);
         let listed = given.iter().filter(|(name, _)| read.may_list_all([&name[..]]));
         let listed = String::from_iter(listed.map(|(name, it)| format!("{}:{it},", json!(name))));
         let shared = given.iter().filter(|(name, _)| kept.contains_key(name)).count();
@@ -148,9 +150,10 @@ impl<'a> Search<'a> {
             let Some(kept) = kept.get(&name) else {
                 let is_only_output = !is_listed && written.may_list_all([&name[..]]);
                 let is_anothers = is_another_variant || may_be_swallowed && !is_only_output;
-                let should_be_kept = (is_anothers || read.surely_reads(&name))
-                    && (written.may_list_all([&name[..]]) || written.may_take_any_member());
-                let kind = format!("{path}.{}", if is_listed { &name } else { "*" });
+                let should_be_kept = is_opaque
+                    || (is_anothers || read.surely_reads(&name))
+                        && (written.may_list_all([&name[..]]) || written.may_take_any_member());
+                let kind = format!("{path}.{}", if is_listed || is_opaque { &name } else { "*" });
                 let is_renamed = read.own_names_of(&name).any(|it| kept.contains_key(it));
                 return (should_be_kept && self.is_ignored(kind, given, is_renamed))
                     .then(|| format!("{path}.{name}"));

@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::facts::Facts;
+use super::facts::{Facts, without_positions};
 use super::hazards::Hazard;
+use super::is_inside;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restrictions(BTreeSet<Restriction>);
@@ -89,6 +90,32 @@ impl Restrictions {
             _ => None,
         };
         built.0.iter().filter(is_gained).filter_map(objection).collect()
+    }
+
+    /// The same for a higher schema, which may put an untagged enum's variants in another order. If one of
+    /// them avoided a hazard, only a variant that has kept its position and its members may have it.
+    pub fn rows_endangered_by_new_order(
+        &self,
+        built: &Self,
+        both @ [_, built_facts]: [&Facts; 2],
+        retired: &BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        let objection = |it: &Restriction| {
+            let Restriction { path, way, kind: Kind::Has(hazard) } = it else { return None };
+            let was_avoided_beside_it = self.0.iter().any(|other| {
+                (&other.path, &other.kind) == (path, &Kind::Avoids(*hazard))
+                    && other.way != *way
+                    && without_positions(&other.way) == without_positions(way)
+            });
+            let is_unchanged = || {
+                let [was, is] = both.map(|facts| facts.members_of_variants_to(path, way));
+                was == is && (!is.is_empty() || self.0.contains(it))
+            };
+            let is_here = built_facts.paths().any(|it| it == path || is_inside(path, it));
+            (was_avoided_beside_it && is_here && !retired.contains(path) && !is_unchanged())
+                .then(|| hazard.objection_at(path))?
+        };
+        built.0.iter().filter_map(objection).collect()
     }
 
     /// A sentence for each member that rows with these facts may hold, and that `built` would drop.

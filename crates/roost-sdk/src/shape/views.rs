@@ -34,6 +34,8 @@ pub struct Views {
     pub(crate) is_misled_by_members: bool,
     /// It has an untagged enum, which reads a value as the first variant that will take it.
     pub(crate) may_confuse_variants: bool,
+    /// It has a part whose members no shape shows.
+    pub(crate) has_opaque_part: bool,
     /// It is a Rust type that serde may fill from a value of another type.
     pub(super) may_misread: bool,
     /// It has a `Value`, which rounds the long numbers that another build's `Json` has kept.
@@ -99,6 +101,7 @@ impl Views {
             may_round: false,
             open_enums: Vec::new(),
             risk: Risk::of(&read, &written),
+            has_opaque_part: read.has(&|it| *it == Shape::Unknown),
             read_schema,
             written_schema,
             read,

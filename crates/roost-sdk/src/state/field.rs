@@ -89,11 +89,14 @@ impl Field {
     fn set_row(&self, row_key: &[u8], json: RowValue<'_>, may_have_members: bool) {
         // The new value may be an edit of the old one, made by a client that read it earlier.
         if may_have_members
-            && self.is_watched()
+            && (self.is_watched() || self.views.has_opaque_part)
             && self.draft.written(row_key).is_none()
             && let Some(old) = self.draft.stored(row_key)
         {
             self.draft.guard.inspect(self.name, self.views, &old);
+            if self.views.has_opaque_part {
+                self.draft.guard.stop_if_misread(self.name, self.views, &old);
+            }
         }
         self.draft.set_row(row_key, Some(json));
     }

@@ -255,6 +255,78 @@ fn past_schema_1_such_a_variant_stays_strict_until_it_is_retired() {
     assert_eq!(world.try_deploy(unwritten_at_schema_2()), Ok(()));
 }
 
+/// A build whose rows are an untagged enum with these variants.
+macro_rules! till {
+    ($schema:tt, $($variants:tt)*) => {{
+        #[data]
+        #[serde(untagged)]
+        enum Payment { $($variants)* }
+
+        #[derive(State)]
+        struct Till { payments: Table<u8, Payment> }
+
+        #[class(schema = $schema)]
+        impl Till {
+            #[roost(migrate)]
+            fn migrate(&mut self, _from: u32) {}
+
+            pub fn count(&self) -> usize {
+                self.payments.iter().count()
+            }
+        }
+
+        App::new().with_class::<Till>()
+    }};
+}
+
+#[data]
+#[serde(deny_unknown_fields)]
+struct StrictCard {
+    cents: u64,
+}
+
+#[data]
+struct LaxCard {
+    cents: u64,
+}
+
+#[data]
+#[serde(deny_unknown_fields)]
+struct Gift {
+    code: String,
+}
+
+#[data]
+struct Cash {
+    notes: u8,
+}
+
+#[test]
+fn nor_may_it_turn_lax_at_another_position() {
+    let first = || till!(2, Card(StrictCard), Cash(Cash), Other(Value));
+    let advice = "keep `deny_unknown_fields`, or run `roost retire till.payments` first";
+    let swapped = || till!(3, Gift(Gift), Card(LaxCard), Other(Value));
+    assert_refused([first(), swapped()], advice);
+    let shifted = till!(3, Gift(Gift), Cash(Cash), Card(LaxCard), Other(Value));
+    assert_refused([first(), shifted], advice);
+
+    let extended = till!(3, Card(StrictCard), Cash(Cash), Gift(Gift), Other(Value));
+    assert_eq!(World::new(first()).try_deploy(extended), Ok(()));
+    let world = World::new(first());
+    world.retire("till.payments");
+    assert_eq!(world.try_deploy(swapped()), Ok(()));
+    assert_eq!(world.try_deploy(swapped()), Ok(()), "and it may restart");
+}
+
+#[test]
+fn nor_may_exact_json_become_a_value_at_another_position() {
+    let builds = [
+        till!(2, Gift(Gift), Other(roost_sdk::Json)),
+        till!(3, Gift(Gift), Card(StrictCard), Other(Value)),
+    ];
+    assert_refused(builds, "keep `Json`");
+}
+
 #[test]
 fn a_row_waits_however_many_values_are_rightly_skipped() {
     let read_after = |skipped: u8| {

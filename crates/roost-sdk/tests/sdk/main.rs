@@ -24,6 +24,7 @@ mod member_paths;
 mod members_and_nulls;
 mod misread_work;
 mod narrower_types;
+mod opaque_members;
 mod passed_values;
 mod refused_sends;
 mod released_types;
