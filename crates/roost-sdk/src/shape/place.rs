@@ -109,6 +109,10 @@ impl<'a> Place<'a> {
         self.candidates.iter().any(|it| test(it))
     }
 
+    pub(super) fn is_ambiguous(&self) -> bool {
+        self.structs().nth(1).is_some()
+    }
+
     pub(super) fn is_tuple(&self) -> bool {
         matches!(self.candidates[..], [Shape::Tuple(_)])
     }

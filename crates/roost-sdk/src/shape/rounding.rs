@@ -5,12 +5,17 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
-use super::{Place, Shape, Views};
+use super::{Place, Shape, Views, text};
 use crate::decimal::Decimal;
 
 /// A double holds any number that is written in so many characters, with no exponent.
 const SURELY_HELD: usize = 15;
+/// No library needs more to write a double.
+const MAX_DIGITS: usize = 17;
+/// To find an object's tag takes another reading of it, so that is done only this far down.
+const MAX_TAG_DEPTH: usize = 16;
 
 impl Views {
     /// Says what is wrong with the value.
@@ -39,7 +44,7 @@ fn is_in_number(character: char) -> bool {
     matches!(character, '0'..='9' | '-' | '+' | '.' | 'e' | 'E')
 }
 
-/// Some libraries write every double with 17 digits, and those lose nothing.
+/// A double's own text is not, in whichever way a library has written it.
 fn is_long(number: &str) -> bool {
     if number.len() <= SURELY_HELD && !number.contains(['e', 'E'])
         || number.parse::<i64>().is_ok()
@@ -48,12 +53,26 @@ fn is_long(number: &str) -> bool {
         return false;
     }
     number.parse().is_ok_and(|double: f64| {
-        let forms = [format!("{double:e}"), format!("{double:.16e}")];
-        double.is_finite() && forms.iter().all(|it| Decimal::of(it) != Decimal::of(number))
+        double.is_finite() && !Decimal::of(number).is_some_and(|it| is_spelling_of(&it, double))
     })
 }
 
-/// It reads the text once, however deep that is.
+/// Whether it is the double's shortest text, or is right to its last digit. Libraries round a tie either way.
+fn is_spelling_of(number: &Decimal, double: f64) -> bool {
+    let count = number.digits.len();
+    let is_right_to_its_last_digit = || {
+        let finer = format!("{:.count$e}", double.abs());
+        let (digits, exponent) = finer.split_once('e')?;
+        let (finer, given) =
+            (digits.replace('.', "").parse::<u64>().ok()?, number.digits.parse::<u64>().ok()?);
+        let is_aligned = exponent.parse::<i64>().ok()? - count as i64 + 1 == number.exponent;
+        Some(double != 0.0 && is_aligned && finer.abs_diff(10 * given) <= 5)
+    };
+    Decimal::of(&format!("{double:e}")).as_ref() == Some(number)
+        || count <= MAX_DIGITS && is_right_to_its_last_digit() == Some(true)
+}
+
+/// It reads the text a bounded number of times, however deep that is.
 fn find_number<'a>(
     json: &'a str,
     shape: &Shape,
@@ -69,6 +88,9 @@ fn find_number<'a>(
         let mut length = rest.chars().next()?.len_utf8();
         match rest.as_bytes()[0] {
             sign @ (b'[' | b'{') => {
+                if sign == b'{' && open.len() < MAX_TAG_DEPTH && place.is_ambiguous() {
+                    place = variants_for(rest, &place).unwrap_or(place);
+                }
                 let first = place.item_at(0);
                 open.push((std::mem::replace(&mut place, first), (sign == b'[').then_some(0)));
             }
@@ -97,4 +119,10 @@ fn find_number<'a>(
         }
         rest = &rest[length..];
     }
+}
+
+/// Those that could read the object with which `json` begins. `None` if none shows that it could.
+fn variants_for<'a>(json: &str, place: &Place<'a>) -> Option<Place<'a>> {
+    let object = serde_json::Deserializer::from_str(json).into_iter::<&RawValue>().next()?.ok()?;
+    Some(place.of_texts(&text::members(object.get())?)).filter(|it| it.may_be(|_| true))
 }

@@ -5,7 +5,15 @@ use roost_sdk::{App, Failure, Json, State, class, data};
 use serde_json::Value;
 
 #[data]
+#[serde(tag = "kind")]
+enum Field {
+    Price { value: f64 },
+    Custom { value: Value },
+}
+
+#[data]
 struct Entry {
+    fields: Option<Vec<Field>>,
     price: Option<f64>,
     exact: Option<Json>,
     loose: Option<Value>,
@@ -30,6 +38,11 @@ fn only_a_number_that_any_json_would_round_is_refused() {
         (r#"{"price":LONG,"l\u006fose":{"a\"]":[1,{"b":-LONG}]}}"#, true),
         (r#"{"loose":[18446744073709551617]}"#, true),
         (r#"{"loose":1e-400}"#, true),
+        (r#"{"loose":9007199254740993.0}"#, true),
+        (r#"{"loose":0.10000000000000002e-323}"#, true),
+        (r#"{"loose":[720.1726684570312,720.1726684570313,-72.621170043945313,4.9e-324]}"#, false),
+        (r#"{"fields":[{"kind":"Price","value":1},{"value":LONG,"kind":"Custom"}]}"#, true),
+        (r#"{"fields":[{"kind":"Custom","value":1},{"value":LONG,"kind":"Price"}]}"#, false),
         (r#"{"pairs":[[1,2],[3,LONG]]}"#, true),
         (r#"{"pairs":[[LONG,2],[LONG,"LONG"]]}"#, false),
         (
