@@ -20,6 +20,9 @@ With the doors open, both cases come out right.
 
 **Fix.** If the present state refuses both tokens alike, both are rehearsed again with those rows put back, at that time. Only a difference between them refuses the new one.
 
+A model tester then showed that this put out a good attendee, whose token had moved on with a row or the time, such as a session's number. So before a refusal, the new token is tried on each mix of then and now, over the time and the first four rows that have changed. That costs a refusal up to 31 more rehearsals.
+One that has moved on with the very thing that shuts the doors is still refused. The test is `a_token_that_has_moved_on_with_a_row_or_the_time_is_good_behind_shut_doors`.
+
 **What stays.** A refusal that rests on a range or on rows that did not fit still hides a ban, and so does any after a migration. Nothing is kept before `finish-upgrade`, since 0.5.0 would not touch such a row.
 
 **Cost.** The row of an attendee whose method read claims grows by those rows. A further connection behind shut doors takes one or two more rehearsals.

@@ -339,7 +339,8 @@ impl<'a> Presence<'a> {
 
     /// A user's further visit may have another token. So it is refused if, on leaving, they could not join
     /// with that one. A refusal that their first token would get too, as of a full room, is only for newcomers.
-    /// It may hide a ban, so both tokens are then tried on what the first one met.
+    /// It may hide a ban, so both tokens are then tried on what the first one met. The new one may have moved
+    /// on with a row or the time, so it fails there only if no mix of then and now admits it.
     fn judge_claims(
         &self,
         visitor: &Visitor,
@@ -361,6 +362,10 @@ impl<'a> Presence<'a> {
         };
         let first = visitor.claims.clone().map(Claims::of_json);
         let first_scene = visitor.scene.as_ref().filter(|it| it.is_of(self.schema));
+        let fits_a_mix = |scene: &Scene| {
+            let mut mixes = scene.mixed_with(self.draft, self.invocation.time);
+            mixes.any(|it| matches!(rejoin(self.invocation.claims, Some(&it)), Ok(Ok(_))))
+        };
         for scene in [None].into_iter().chain(first_scene.map(Some)) {
             let verdict = match rejoin(self.invocation.claims, scene) {
                 // Its gateway may have admitted it by an earlier release.
@@ -372,6 +377,7 @@ impl<'a> Presence<'a> {
             match (verdict, rejoin(first.as_ref(), scene)) {
                 (Ok(Err(now)), Ok(Err(then))) if now.refusal() == then.refusal() => {}
                 (Err(_), Err(_)) => {}
+                _ if scene.is_some_and(fits_a_mix) => {}
                 (Ok(verdict), _) => return verdict.map(drop),
                 (Err(panic), _) => resume_unwind(panic),
             }

@@ -167,7 +167,7 @@ impl Draft {
     }
 
     /// The row as it was when the turn began.
-    pub(super) fn stored(&self, key: &[u8]) -> Option<Bytes> {
+    pub(crate) fn stored(&self, key: &[u8]) -> Option<Bytes> {
         let row = self.stored.get(key);
         if let Some(noted) = &mut *self.noted_reads.borrow_mut() {
             noted.push((Bytes::copy_from_slice(key), row.clone()));

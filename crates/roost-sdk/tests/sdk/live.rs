@@ -390,6 +390,52 @@ fn a_ban_takes_hold_though_the_method_refuses_newcomers_before_it_reads_claims()
     }
 }
 
+#[derive(State)]
+struct Foyer {
+    session: Cell<u64>,
+    is_shut: Cell<bool>,
+}
+
+#[class]
+impl Foyer {
+    #[roost(users, on_leave = left)]
+    pub fn join(&mut self, turn: &mut Turn<Self>) -> Result<(), No> {
+        let (session, claim) = (self.session.get(), |name| turn.claims().get(name)?.as_u64());
+        if self.is_shut.get() {
+            return Err(No::Full);
+        }
+        let is_good = claim("sid") == Some(session) && claim("from") <= Some(turn.now().0);
+        if is_good { Ok(()) } else { Err(No::Locked) }
+    }
+
+    #[roost(internal)]
+    fn left(&mut self) {}
+
+    pub fn shut(&mut self, turn: &mut Turn<Self>, session: u64) -> Timestamp {
+        self.is_shut.set(&true);
+        self.session.set(&session);
+        turn.now()
+    }
+}
+
+#[test]
+fn a_token_that_has_moved_on_with_a_row_or_the_time_is_good_behind_shut_doors() {
+    for (sid, is_dated) in [(1, false), (0, true), (1, true)] {
+        let world = World::new(App::new().with_class::<Foyer>());
+        let attend = |sid: u64, from: u64| {
+            let claims = serde_json::json!({"sid": sid, "from": from});
+            world.user_with_claims("ann", claims).attend("l", Foyer::CALL.join())
+        };
+        let _first = attend(0, 0).unwrap();
+        world.advance(Duration::from_secs(2));
+        let now = world.call("l", Foyer::CALL.shut(sid)).unwrap().0;
+        assert_eq!(attend(sid, if is_dated { now } else { 0 }).err(), None);
+        for (sid, from) in [(7, 0), (sid, now + 60_000)] {
+            assert_eq!(attend(sid, from).err().expect("it is bad").refusal(), Some("locked"));
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_a_ban_takes_hold_though_the_method_refuses_newcomers_by_a_range() {
