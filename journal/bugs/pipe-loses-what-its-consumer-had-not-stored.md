@@ -1,15 +1,18 @@
-# A pipe loses what its consumer had not stored (open)
+# A pipe lost what its consumer had not stored
 
-Covers L20. Listed by a model's reading.
+A model listed it by reading, and a test on real processes showed it.
 
-**How it shows.** `roost changes --cursor FILE | consumer`, and the consumer is killed. The cursor has passed lines that it had read and not stored.
+**How it showed.** `roost changes --cursor FILE | consumer`, and the consumer is killed. The cursor had passed lines that it had read and not stored.
 
-**Why it stays.** A pipe carries no acknowledgement. Three ways were weighed, and none was built:
+**Cause.** A pipe carries no acknowledgement. A consumer that stores its lines and one that dies just before look the same to the writer.
 
-- Waiting until the pipe is empty shows only that the lines were read, and most consumers read 64 KiB at once. It would also hang a parent that reads after the command has ended.
-- Keeping the cursor some time behind only narrows the window, and repeats lines in every run.
-- Refusing a pipe would break every program that captures the output, and `| jq`.
+| Option | Verdict |
+|---|---|
+| Wait until the pipe is empty | That shows only that the lines were read. It would also hang a parent that reads after the command has ended |
+| Keep the cursor some time behind | It only narrows the window, and repeats lines in every run |
+| An acknowledgement from the consumer | A new feature |
+| **Refuse a pipe or a socket until `--accept unstored-lines`** | Built. A command that cannot vouch for its result fails |
 
-An acknowledgement from the consumer would be a new feature. A file and PostgreSQL lose nothing, and the manual says to prefer them.
+**Cost.** A program that captures the output, and `| jq`, must add the option. We first judged that too dear. A file, a terminal and PostgreSQL need nothing.
 
-**Test.** `known_bug_lines_that_a_pipes_consumer_never_stored_are_given_again`.
+**Test.** `no_line_goes_to_a_pipe_until_its_risk_is_accepted`.

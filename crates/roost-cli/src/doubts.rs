@@ -37,6 +37,8 @@ pub enum Doubt {
     UnknownExpiry,
     /// The result may show ids that `roost backup erase` has erased
     UnreadErasures,
+    /// The feed's lines go to a pipe, whose reader may stop before it has stored them
+    UnstoredLines,
     /// A restored app has effects and no `after_restore`, or `roost each` may call some objects again
     Repeats,
     /// A restored or exported tenant lacks some of its file

@@ -71,6 +71,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
     let (args, must_resync) = (&args, args.resync);
     let mut job = Job { args, doubts, filter, must_resync, has_begun: false, trouble: None };
     if let Some(file) = &args.cursor {
+        printer::doubt_output(doubts)?;
         return job.run(async || Printer::open(file)).await;
     }
     let database = Database::named(args.postgres.as_deref().expect("one of the two is required"))?;
@@ -115,7 +116,10 @@ impl Job<'_> {
         let Source { reader, present } =
             Source::open(&self.args.target, self.args.store.as_ref(), &self.args.keys).await?;
         let (reader, mut bookmark) = match bookmark {
-            Some(bookmark @ Bookmark { owed: None, .. }) => (reader, bookmark),
+            Some(bookmark @ Bookmark { owed: None, .. }) => {
+                self.doubts.settle()?;
+                (reader, bookmark)
+            }
             // The same rows again, since some that it has given may be gone by now.
             Some(Bookmark { cursor, owed: Some(opening), .. }) => {
                 cursor.check_cluster(&reader)?;

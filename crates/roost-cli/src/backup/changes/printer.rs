@@ -1,11 +1,12 @@
 //! Lines of JSON on standard output, with the cursor in a file.
 //!
 //! The file is written after the lines, so a reader that is killed gives some again and misses none.
+//! That does not hold of whoever reads a pipe, so a pipe is a doubt.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, bail, ensure};
@@ -14,6 +15,7 @@ use serde_json::json;
 use super::lines::Line;
 use super::sink::{Bookmark, Opening, Sink};
 use crate::backup::draft::Draft;
+use crate::doubts::{Doubt, Doubts};
 
 /// A pipe takes this much whole or not at all, so a kill cuts no line that is shorter.
 const WRITE_BYTES: usize = 4096;
@@ -104,6 +106,17 @@ impl Sink for Printer {
     fn is_lasting(error: &Error) -> bool {
         error.is::<CannotWrite>()
     }
+}
+
+/// Nothing tells a writer what the reader of a pipe or a socket has stored.
+pub fn doubt_output(doubts: &Doubts) -> Result<()> {
+    let kind = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?.file_type();
+    if kind.is_fifo() || kind.is_socket() {
+        let why = "the lines go to a pipe, so the cursor passes those that its reader has yet to store, \
+                   and they are lost if it stops. A file loses none: `>> FILE`";
+        doubts.raise(Doubt::UnstoredLines, why);
+    }
+    Ok(())
 }
 
 /// The cursor itself is replaced at each step, so the lock is on another file.

@@ -45,7 +45,8 @@ pub fn parse(lines: &str) -> Vec<Value> {
 
 pub async fn changes(cluster: &Cluster, cursor: &str, options: &[&str]) -> Ran {
     let cursor = cluster.dir().join(cursor);
-    cluster.roost(&[&["changes", "--cursor", cursor.to_str().unwrap()], options].concat()).await
+    let command = ["changes", "--accept=unstored-lines", "--cursor", cursor.to_str().unwrap()];
+    cluster.roost(&[&command, options].concat()).await
 }
 
 pub fn summary(ran: Ran) -> Value {
@@ -181,17 +182,22 @@ async fn a_reader_that_is_killed_misses_nothing_through_moves_and_failovers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_lines_that_a_pipes_consumer_never_stored_are_given_again() {
+async fn no_line_goes_to_a_pipe_until_its_risk_is_accepted() {
     let cluster = Cluster::test_bed().await;
-    put(&cluster.client("nyc1-0"), "r", 1).await;
     let _store = backed_up(&cluster).await;
-    shell(cluster.dir(), "roost changes --dir . --cursor cursor | (cat >/dev/null; exit 1)").await;
-    let lines = changes(&cluster, "cursor", &[]).await.ok();
-    assert!(
-        !lines.is_empty(),
-        "KNOWN BUG: nothing tells the feed what a pipe's consumer has stored"
+    let feed = "roost changes --dir . --cursor cursor";
+    let (to_pipe, to_file) = (
+        format!("set -o pipefail; {feed} | (cat >/dev/null; exit 1)"),
+        format!("{feed} >lines; cat lines"),
     );
+    // The cursor is new at first, and then goes on.
+    for value in [1, 2] {
+        put(&cluster.client("nyc1-0"), "r", value).await;
+        let error = shell(cluster.dir(), &to_pipe).await.error();
+        let lines = parse(&shell(cluster.dir(), &to_file).await.ok());
+        assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["value"])), [&json!(value)]);
+        assert!(error.contains("--accept unstored-lines"), "{error}");
+    }
 }
 
 #[tokio::test]
