@@ -50,7 +50,10 @@ async fn a_repeat_gets_its_first_answer_though_a_deploy_has_changed_the_calls_ri
     assert_eq!(buy(&bob, "first", order()).await, Ok(2));
     assert_eq!(buy(&ann, "second", order()).await, Ok(3));
 
-    cluster.deploy(&shop(false, ""), &[]).await.unwrap();
+    // The rights and the arguments change at once.
+    let with_way =
+        shop(false, r#"way: "web""#).replace("seat: t.int(),", "seat: t.int(), way: t.string(),");
+    cluster.deploy(&with_way, &[]).await.unwrap();
     assert_eq!(buy(&ann, "second", order()).await, Ok(3));
     cluster.deploy(&shop(false, "...{ seat: 8 }"), &[]).await.unwrap();
     assert_eq!(buy(&ann, "second", order()).await, Err("key_reused".into()));
