@@ -62,3 +62,29 @@ impl TransientCalls {
 fn name_of(delivery: &Delivery) -> CallName {
     (delivery.reply_to.gateway, delivery.reply_to.try_id >> TRY_BITS)
 }
+
+#[cfg(test)]
+mod tests {
+    use roost_api::{Caller, Timestamp};
+    use roost_types::ids::ObjectKey;
+    use roost_types::request::{AttemptId, Operation, ReplyTo, Request};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "KNOWN BUG")]
+    fn known_bug_a_first_try_that_was_sent_before_the_topic_began_is_silent() {
+        let (object, sent) = (ObjectKey::new("t", "chat", "c").unwrap(), Timestamp(1_000_000));
+        let request = Request::new(object, Operation::Delete, Caller::Itself);
+        let late = Delivery {
+            attempt: Some(AttemptId { stamp: sent, nonce: 1 }),
+            ..Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 })
+        };
+        let [topics_age, age] = [100, 400].map(Duration::from_millis);
+        let now = Now { instant: Instant(0) + topics_age, wall: sent + age };
+        assert!(
+            TransientCalls::new(Instant(0)).may_have_broadcast(now, &late),
+            "KNOWN BUG: its retry may have broadcast at the object's last owner"
+        );
+    }
+}
