@@ -11,6 +11,6 @@ A method cannot wait for the secrets, so a node that has yet to read the latest 
 
 **Cost.** A lookup for each turn, and two if its tenant has secrets, which was not timed. Lines are lost just after a start or a change of a secret, and for as long as the secrets are then out of reach.
 
-**What is left.** A value that an object has stored is no longer hidden once the secret has been replaced.
+**What is left.** A value that an object has stored is no longer hidden once the secret has been replaced [and the node has restarted](secret-shows-in-other-forms.md).
 
 **Test.** `a_secret_that_a_route_passes_to_a_method_is_hidden_in_its_lines_and_its_failure`, which failed before the fix. No test has a Rust method.

@@ -11,6 +11,6 @@ To hide every refusal would be simpler, but would change the answers that apps g
 
 **Cost.** Such a node leaves out the detail of a kept refusal, as it does a panic's.
 
-**What is left,** by reading. A refusal's code is not searched, nor is the complaint about the arguments of a message that has a callback. A secret that the limit on a detail's length cuts in two is not found. Errors that are already stored stay as they are.
+**What is left.** Codes, complaints and cuts [came later](secret-shows-in-other-forms.md). Errors that are already stored stay as they are.
 
 **Test.** `a_secret_is_hidden_in_a_kept_refusal_and_an_unfit_result_but_not_in_an_answer`, which showed both leaks on the build before the fix.

@@ -23,6 +23,7 @@ mod listing;
 mod membership;
 mod new;
 mod node;
+mod node_log;
 mod objects;
 mod operator;
 mod output;

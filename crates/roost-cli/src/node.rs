@@ -10,6 +10,8 @@ use roost_sdk::App;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tracing_subscriber::filter::LevelFilter;
 
+use crate::node_log;
+
 /// In the environment, so that a dev node's command line is the one that `cluster.json` lists.
 pub const PARENT_VARIABLE: &str = "ROOST_PARENT";
 
@@ -45,7 +47,7 @@ pub fn run(args: Args, app: App) -> Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(getppid() == Pid::from_raw(parent), "the parent process has already ended");
     }
-    let log = tracing_subscriber::fmt().with_writer(log_queue::writer).log_internal_errors(false);
+    let log = tracing_subscriber::fmt().with_writer(node_log::writer).log_internal_errors(false);
     let log = log.with_max_level(args.log_level);
     match args.log_format {
         LogFormat::Text => log.init(),

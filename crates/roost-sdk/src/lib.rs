@@ -32,6 +32,7 @@ mod outcome;
 #[doc(hidden)]
 pub mod presence;
 mod schedule;
+mod secret_forms;
 mod secrets;
 pub mod shape;
 mod state;

@@ -1,17 +1,17 @@
 //! A tenant's secrets, as its effects and edge handlers see them.
 
 use std::cell::RefCell;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::LocalKey;
 
 use crate::Failure;
+use crate::secret_forms::Masks;
 
-/// A shorter value would be found in too many other texts.
-const SHORTEST_HIDDEN: usize = 4;
+/// As many as a tenant may have at once.
+const MAX_FORMER: usize = 128;
 
 thread_local! {
     /// Those of the handler that this thread is running.
@@ -26,7 +26,7 @@ thread_local! {
 /// stores is in exports, and neither has a task that a handler has spawned.
 pub fn secret(name: &str) -> Result<String, NoSecret> {
     CURRENT.with_borrow(|current| {
-        let value = current.as_ref().ok_or(NoSecret::OutsideHandler)?.0.get(name);
+        let value = current.as_ref().ok_or(NoSecret::OutsideHandler)?.0.values.get(name);
         value.cloned().ok_or_else(|| NoSecret::Unset(name.into()))
     })
 }
@@ -41,7 +41,15 @@ pub enum NoSecret {
 
 /// By name. A host, or a test of a handler, runs the handler within them.
 #[derive(Clone, Default)]
-pub struct Secrets(Arc<BTreeMap<String, String>>);
+pub struct Secrets(Arc<Contents>);
+
+#[derive(Default)]
+struct Contents {
+    values: BTreeMap<String, String>,
+    /// Those that have been replaced or removed, latest first. They are only hidden.
+    former: Vec<(String, String)>,
+    masks: OnceLock<Masks>,
+}
 
 /// What a host hides in all that a method logs.
 #[doc(hidden)]
@@ -76,7 +84,7 @@ fn with_value<V, T>(
 
 impl From<BTreeMap<String, String>> for Secrets {
     fn from(values: BTreeMap<String, String>) -> Self {
-        Self(values.into())
+        Self(Contents { values, ..Contents::default() }.into())
     }
 }
 
@@ -86,6 +94,23 @@ impl Secrets {
         CURRENT.with_borrow(Clone::clone)
     }
 
+    #[doc(hidden)]
+    pub fn values(&self) -> &BTreeMap<String, String> {
+        &self.0.values
+    }
+
+    /// The secrets after a change. The values that are gone stay hidden, since they may still work.
+    #[doc(hidden)]
+    pub fn changed_to(&self, values: BTreeMap<String, String>) -> Self {
+        let gone = self.present_and_former().filter(|&(name, it)| values.get(name) != Some(it));
+        let former = gone.take(MAX_FORMER).map(|(name, it)| (name.clone(), it.clone())).collect();
+        Self(Contents { values, former, masks: OnceLock::new() }.into())
+    }
+
+    fn present_and_former(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.0.values.iter().chain(self.0.former.iter().map(|(name, value)| (name, value)))
+    }
+
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
         with_value(&CURRENT, self.clone(), work)
     }
@@ -93,12 +118,21 @@ impl Secrets {
     /// Hides those of the handler or the method that this thread is running.
     #[doc(hidden)]
     pub fn hide_current_in(text: String) -> String {
-        let text = Self::current().unwrap_or_default().hide_in(text);
-        HIDDEN.with_borrow(|hidden| match hidden {
-            None => text,
-            Some(Hidden::Known(secrets)) => secrets.hide_in(text),
-            Some(Hidden::Unknown) => "[left out until this node has read the app's secrets]".into(),
-        })
+        match HIDDEN.with_borrow(|it| matches!(it, Some(Hidden::Unknown))) {
+            true => "[left out until this node has read the app's secrets]".into(),
+            false => Self::hide_known_in(text),
+        }
+    }
+
+    /// The same for a text that cannot be left out. It may be called as a thread ends.
+    #[doc(hidden)]
+    pub fn hide_known_in(text: String) -> String {
+        let of_handler = CURRENT.try_with(|it| it.borrow().clone());
+        let of_method = HIDDEN.try_with(|it| match &*it.borrow() {
+            Some(Hidden::Known(secrets)) => Some(secrets.clone()),
+            _ => None,
+        });
+        [of_handler, of_method].iter().flatten().flatten().fold(text, |text, it| it.hide_in(text))
     }
 
     pub async fn around<F: Future>(self, handler: F) -> F::Output {
@@ -106,18 +140,9 @@ impl Secrets {
         poll_fn(|cx| self.during(|| handler.as_mut().poll(cx))).await
     }
 
-    /// Puts each secret's name in place of its value, as it is or as a JSON string has it. `console`
-    /// writes an object as JSON. It cannot find a value that has been encoded in another way.
+    /// Puts each secret's name in place of its value, as it is or in a common encoding.
     pub fn hide_in(&self, text: String) -> String {
-        let mut all = Vec::from_iter(self.0.iter().filter(|it| it.1.len() >= SHORTEST_HIDDEN));
-        // One value may hold another.
-        all.sort_by_key(|(_, value)| Reverse(value.len()));
-        all.into_iter().fold(text, |text, (name, value)| {
-            let (mark, quoted) = (format!("[{name}]"), serde_json::json!(value).to_string());
-            let escaped = &quoted[1..quoted.len() - 1];
-            let text = if escaped == value { text } else { text.replace(escaped, &mark) };
-            text.replace(value, &mark)
-        })
+        self.0.masks.get_or_init(|| Masks::of(self.present_and_former())).apply(text)
     }
 
     /// A failure's text is logged, and is stored with its work.
@@ -125,8 +150,12 @@ impl Secrets {
         map_text(failure, |text| self.hide_in(text))
     }
 
+    /// For one that no code awaits, so its code may change too.
     #[doc(hidden)]
-    pub fn hide_current_in_failure(failure: Failure) -> Failure {
+    pub fn hide_current_in_failure(mut failure: Failure) -> Failure {
+        if let Failure::Refused { code, .. } = &mut failure {
+            *code = Self::hide_known_in(std::mem::take(code));
+        }
         map_text(failure, Self::hide_current_in)
     }
 }
@@ -180,6 +209,23 @@ mod tests {
         let key = "BEGIN\n\"a\\b\"\nEND";
         let line = format!("{} {key}", serde_json::json!({"key": key}));
         assert_eq!(secrets(&[("PEM", key)]).hide_in(line), r#"{"key":"[PEM]"} [PEM]"#);
+    }
+
+    #[test]
+    fn a_value_that_is_gone_is_still_hidden_but_cannot_be_read() {
+        let first = secrets(&[("KEY", "sk_1"), ("OLD", "pk_1")]);
+        let now = ["sk_2", "sk_3"]
+            .iter()
+            .fold(first, |all, &it| all.changed_to([("KEY".into(), it.into())].into()));
+        assert_eq!(now.hide_in("sk_1 sk_2 sk_3 pk_1".into()), "[KEY] [KEY] [KEY] [OLD]");
+        assert_eq!(now.during(|| secret("OLD")), Err(NoSecret::Unset("OLD".into())));
+    }
+
+    #[test]
+    fn the_code_of_a_refusal_that_is_kept_shows_no_secret() {
+        let hide = || Secrets::hide_current_in_failure(Failure::refused("bad_sk_1", "no"));
+        let kept = Hidden::Known(secrets(&[("KEY", "sk_1")])).during(hide);
+        assert_eq!(kept, Failure::refused("bad_[KEY]", "no"));
     }
 
     #[test]

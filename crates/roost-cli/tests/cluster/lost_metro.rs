@@ -139,6 +139,25 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
 }
 
 #[tokio::test]
+async fn a_node_that_restarts_in_a_cut_off_metro_has_the_secrets_when_it_is_ready() {
+    let mut cluster = cluster_of_three_metros([5, 2, 2]).await;
+    let gets = async |cluster: &Cluster, name, path| {
+        let client = cluster.strict_client(name);
+        client.request_bytes(roost_client::Method::GET, path, &()).await.map(drop)
+    };
+    shell(cluster.dir(), "echo hush | roost secret set KEY --dir .").await.ok();
+    for name in NYC {
+        until("it has read them", async || gets(&cluster, name, "/shop/terms").await.ok()).await;
+    }
+    let sides = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,mad1,mad2"];
+    cluster.roost(&["fault", "partition", sides[0], sides[1]]).await.ok();
+    cluster.kill(&NYC[..1]).await;
+    cluster.start(&NYC[..1]);
+    until("it is ready", async || gets(&cluster, NYC[0], "/readyz").await.ok()).await;
+    gets(&cluster, NYC[0], "/shop/terms").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
     let mut cluster = cluster_of_three_metros([5, 5, 1]).await;
     let [kept, lost] = [NYC, LONDON];

@@ -59,13 +59,15 @@ pub struct IdPage {
 
 /// Its encoding is part of the wire's.
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(super) enum Question {
     /// For every shard that the node leads.
     Departures { prefix: Bytes },
     /// Each shard comes with the key to go on after.
     Keys { prefix: Bytes, shards: Vec<(ShardId, Option<ObjectKey>)>, limit: usize },
     /// Only a node that has caught up with all its shards answers. From wire version 7 on.
     IsCurrent,
+    /// Its answer is the tenant's secrets, as of that many changes or more. From wire version 9 on.
+    Secrets { tenant: String, changes: u64 },
 }
 
 /// It lacks any shard that the node does not lead.
@@ -174,7 +176,7 @@ impl Gathering<'_> {
 
     async fn ask(&self, peer: NodeId, question: Question) -> Option<Answer> {
         if peer == self.node.me() {
-            return Some(answer(self.node, question).await);
+            return codec::decode(&answer(self.node, question).await?).ok();
         }
         let net = &self.node.net;
         let asked = net.errands.ask(net, peer, codec::encode(&question));
@@ -214,18 +216,21 @@ pub(super) async fn answer_peers(node: Control) {
         loop {
             let asked = net.errands.next_question().await;
             if let Ok(question) = codec::decode(&asked.body)
-                && (!matches!(question, Question::IsCurrent) || is_healthy(node))
+                && let Some(answer) = answer(node, question).await
             {
-                asked.answer(net, codec::encode(&answer(node, question).await));
+                asked.answer(net, answer);
             }
         }
     };
     join_all(std::iter::repeat_with(serve).take(AT_ONCE)).await;
 }
 
-async fn answer(node: &Control, question: Question) -> Answer {
+async fn answer(node: &Control, question: Question) -> Option<Bytes> {
     let (prefix, shards, limit) = match question {
-        Question::IsCurrent => return Answer::new(),
+        Question::IsCurrent => return is_healthy(node).then(|| codec::encode(&Answer::new())),
+        Question::Secrets { tenant, changes } => {
+            return super::secrets::answer_neighbour(node, &tenant, changes);
+        }
         Question::Keys { prefix, shards, limit } => (prefix, shards, Some(limit)),
         Question::Departures { prefix } => {
             let led = node.with_node(|core| {
@@ -250,7 +255,8 @@ async fn answer(node: &Control, question: Question) -> Answer {
             Some((shard, tokio::task::spawn_blocking(read).await.ok()?))
         }
     };
-    join_all(shards.into_iter().map(read)).await.into_iter().flatten().collect()
+    let pages = join_all(shards.into_iter().map(read)).await;
+    Some(codec::encode(&Answer::from_iter(pages.into_iter().flatten())))
 }
 
 #[cfg(test)]
@@ -269,5 +275,7 @@ mod tests {
             codec::encode(&all),
             &b"\0\x01p\x01\x01p\x01\x07\0\x09\x01\x07\x01\x06ot/c/i\0\0"[..]
         );
+        let secrets = Question::Secrets { tenant: "t".into(), changes: 2 };
+        assert_eq!(codec::encode(&secrets), &b"\x03\x01t\x02"[..]);
     }
 }

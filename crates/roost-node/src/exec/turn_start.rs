@@ -2,8 +2,8 @@
 //! tenant's quota, so what could have stopped it meanwhile is checked here.
 
 use roost_core::turn::{FinishedTurn, Handler, HandlerResult, OpenTurn};
-use roost_sdk::Secrets;
 use roost_sdk::runtime::{Completion, Failure};
+use roost_sdk::{Caller, Secrets};
 
 use crate::exec::blocks::MethodCall;
 use crate::exec::in_cluster::InCluster;
@@ -50,7 +50,8 @@ pub fn run_handler(node: &Exec, handler: &Handler) -> HandlerEnd {
 }
 
 /// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.
-/// Any other failure is left whole if it is awaited, since it is then the app's own answer.
+/// Any other failure is left whole if it is awaited, since it is then the app's own answer. But work
+/// whose arguments cannot be read is kept, whoever awaits it.
 #[inline]
 fn run_method(
     node: &Exec,
@@ -62,10 +63,13 @@ fn run_method(
     let Some(hidden) = hidden else {
         return crash::during(work, method);
     };
+    let is_recorded = |failure: &Failure| match failure {
+        Failure::Panicked(_) => true,
+        Failure::BadArguments(_) if matches!(work.2, Caller::Object(_) | Caller::Itself) => true,
+        _ => !is_awaited,
+    };
     hidden.during(|| match crash::during(work, method) {
-        Err(failure) if !is_awaited || matches!(failure, Failure::Panicked(_)) => {
-            Err(Secrets::hide_current_in_failure(failure))
-        }
+        Err(failure) if is_recorded(&failure) => Err(Secrets::hide_current_in_failure(failure)),
         ended => ended,
     })
 }

@@ -2,9 +2,44 @@
 
 use std::process::Command;
 
-use crate::deployment::Cluster;
+use roost_client::{Method, Target};
+use serde_json::{Value, json};
+
+use crate::deployment::{Cluster, until};
 
 const VALUE: &str = "sk-7Qx2Lm9Vt4Zr8Bn";
+
+#[tokio::test]
+async fn a_secret_is_hidden_though_it_is_encoded_or_has_been_replaced() {
+    const LOGGER: &str = r#"
+        import { app, route, secret, t, write } from "roost-sdk";
+        class Till {
+          show = write({ args: { key: t.string() } }, ({ key }) => {
+            console.log("shown", key, "Basic " + btoa(`user:${key}`), "?key=" + encodeURIComponent(key));
+          });
+        }
+        const load = route({ method: "GET", path: "/load" }, () => Response.json(secret("KEY")));
+        export default app({ classes: { till: Till }, routes: [load] });
+    "#;
+    let (cluster, first) = (Cluster::start(&[]).await, "7Qx2Lm9Vt/4Zr8Bn+");
+    cluster.deploy(LOGGER, &[]).await.unwrap();
+    for value in [first, VALUE] {
+        cluster.set_secret("default", "KEY", value).await;
+        for node in &cluster.nodes {
+            let client = Target::default().client([&node.url]).build().unwrap();
+            let load = async || client.request::<Value>(Method::GET, "/load", &()).await.unwrap();
+            until("the node has it", async || load().await == value).await;
+        }
+    }
+    let till = cluster.client.object("till", "a");
+    till.call::<Value>("show", &json!({"key": first})).await.unwrap();
+
+    let tail = async || cluster.run(&["tail", "--no-follow", "--since", "1h"]).await.unwrap();
+    until("the line is logged", async || tail().await.contains("shown")).await;
+    let printed = tail().await;
+    assert!(!printed.contains("7Qx2") && printed.matches("[KEY]").count() == 3, "{printed}");
+    cluster.stop().await;
+}
 
 #[tokio::test]
 #[should_panic(expected = "KNOWN BUG")]

@@ -36,7 +36,10 @@ pub fn check_ready(node: &Front) -> Result<(), Problem> {
 
 fn check_apps(node: &Front) -> Result<(), Problem> {
     let pending = || Problem::new(503, "build_pending", "this node has yet to load an app");
-    node.exec.has_had_its_apps().then_some(()).ok_or_else(pending)
+    node.exec.has_had_its_apps().then_some(()).ok_or_else(pending)?;
+    let unread =
+        || Problem::new(503, "build_pending", "this node has yet to read an app's secrets");
+    node.exec.tenant.secrets.has_had_all(&node.folder().glance()).then_some(()).ok_or_else(unread)
 }
 
 fn as_problem(why: Unhealthy) -> Problem {
