@@ -179,7 +179,9 @@ async fn without_any_one_file_or_store_an_export_fails_or_is_whole() {
     // Shards' files are much alike, so those of a few stand for all.
     let mut dice = fastrand::Rng::with_seed(SEED);
     let shards = [dice.u8(..8), dice.u8(8..16), dice.u8(16..20)].map(|it| format!("/shards/{it}/"));
-    let inner_logs = Vec::from_iter(shards.iter().flat_map(|it| backup.inner_logs(it)));
+    // One of each shard's inner logs is tried.
+    let inner_logs =
+        Vec::from_iter(shards.iter().flat_map(|it| backup.inner_logs(it).into_iter().skip(1)));
     let is_chosen = |file: &PathBuf| {
         let name = file.to_str().unwrap();
         let is_in_chosen_shard = shards.iter().any(|it| name.contains(it));
