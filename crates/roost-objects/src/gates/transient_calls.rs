@@ -65,7 +65,7 @@ fn name_of(delivery: &Delivery) -> CallName {
 
 #[cfg(test)]
 mod tests {
-    use roost_api::{Caller, Timestamp};
+    use roost_api::runtime::{Caller, Timestamp};
     use roost_types::ids::ObjectKey;
     use roost_types::request::{AttemptId, Operation, ReplyTo, Request};
 
