@@ -16,8 +16,8 @@ A quarter of a window was for calls that pass the held ones, which is none of so
 **A wrong guess.** The first fix let an object pass only while it had fewer places than were free, so that it could take half at most. A story passed, and real processes still refused a quarter of the neighbours' calls.
 The hall took its half of a large window, which then shrank under those calls. So an object's first calls now depend on the number of other objects, and not on their calls.
 
-**Cost.** A full window lets in up to eight more plain calls from each gateway. Only passing calls are counted by object, so a calm call pays nothing.
-Four objects of one shard whose calls are all stuck can still fill the places.
+**Cost.** A full window lets in up to eight more plain calls from each gateway. A calm call pays nothing.
+Four crowded objects could still fill the places, which was [fixed later](several-halls-shut-out-neighbours.md).
 
 **Tests.** `so_it_does_while_its_calls_are_stuck_behind_its_timers_and_so_do_two_such` in `stories/windows.rs`, and the unit test in `places.rs`.
 Two stories filled a window of one place with one call. They now fill it with five, and assert the same.

@@ -359,7 +359,7 @@ impl Gateway {
         }
         if pending.is_untried()
             && pending.stage != Stage::Held
-            && !self.windows.admits(&mut pending)
+            && !self.windows.admits(cx.now.instant, &mut pending)
         {
             return self.hold(cx, out, id, pending);
         }

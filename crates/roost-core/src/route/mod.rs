@@ -28,6 +28,7 @@ mod leaders;
 mod locations;
 mod pending;
 mod places;
+mod recent_calls;
 mod rechecks;
 mod request_table;
 mod windows;

@@ -21,6 +21,7 @@ use roost_types::time::Instant;
 use super::held::HeldCalls;
 use super::pending::PendingRequest;
 use super::places::Places;
+use super::recent_calls::RecentCalls;
 
 /// A window is lifted by a verdict that comes this long after the shard last said that it was behind.
 /// That is sooner than a shedder acts, so saying it once gets nothing refused.
@@ -63,6 +64,7 @@ struct Limit {
     resumed: VecDeque<u64>,
     /// When the first of them arrived, and the places at which they leave quickly enough.
     gathered: (Instant, u32),
+    recent: RecentCalls,
     held: HeldCalls,
     holds_since: Instant,
     shedder: Shedder<Instant>,
@@ -119,14 +121,15 @@ impl Windows {
     /// Whether a new call may be sent.
     ///
     /// One that waited for a leader may have a place already. It keeps that, unless its shard is another now.
-    pub fn admits(&mut self, pending: &mut PendingRequest) -> bool {
+    pub fn admits(&mut self, now: Instant, pending: &mut PendingRequest) -> bool {
         let has_place = pending.in_flight.is_some_and(|(shard, _)| shard == pending.shard);
         if has_place || !needs_place(pending) {
             return true;
         }
         self.leave(pending);
-        let Some(limit) = self.limits.get(&pending.shard) else { return true };
+        let Some(limit) = self.limits.get_mut(&pending.shard) else { return true };
         let Grant::Window(window) = &limit.grant else { return limit.held.is_empty() };
+        limit.recent.count(now, pending.request.object.stable_hash());
         !limit.has_calls() && window.has_room(self.places.in_flight(pending.shard))
             || self.lets_pass(pending)
     }
@@ -134,13 +137,13 @@ impl Windows {
     /// A call whose object has no held calls of its rank or above may pass a full window, so that a hot
     /// neighbour, which takes each place as it comes free, does not delay it or get it refused.
     pub fn lets_pass(&self, pending: &mut PendingRequest) -> bool {
-        let Some(Limit { grant: Grant::Window(window), held, .. }) =
+        let Some(Limit { grant: Grant::Window(window), held, recent, .. }) =
             self.limits.get(&pending.shard)
         else {
             return false;
         };
-        pending.is_passing = self.places.lets_pass(pending.shard, window.size(), &pending.request)
-            && !held.has_any_ahead_of(&pending.request);
+        pending.is_passing = !held.has_any_ahead_of(&pending.request)
+            && self.places.lets_pass(pending.shard, window.size(), recent, &pending.request);
         pending.is_passing
     }
 
@@ -285,6 +288,7 @@ impl Limit {
             unseen: None,
             resumed: VecDeque::new(),
             gathered: (now, 0),
+            recent: RecentCalls::default(),
             held: HeldCalls::default(),
             holds_since: now,
             shedder: Shedder::default(),

@@ -289,6 +289,16 @@ fn so_it_does_while_its_calls_are_stuck_behind_its_timers_and_so_do_two_such() {
 }
 
 #[test]
+fn dozens_of_objects_that_share_a_crowd_leave_their_neighbours_their_calls() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let (crowd, neighbours) = (bed.narrow_stream(60, 5 * CAPACITY), bed.narrow_stream(20, 100));
+    bed.run(secs(1), [&crowd, &neighbours]);
+    let [crowd, neighbours] = bed.run(secs(3), [&crowd, &neighbours]).map(|it| bed.tally(it));
+    assert!(crowd.refused > crowd.answered && crowd.answered > 3 * CAPACITY * 3 / 4, "{crowd:?}");
+    assert!(neighbours.answered == 300, "{neighbours:?}");
+}
+
+#[test]
 fn a_nearly_full_node_refuses_nothing_through_pauses_and_slow_links() {
     let mut bed = Bed::new(&first_sites(30));
     let (load, owner) = (bed.stream("nyc1", 20, CAPACITY * 8 / 10), bed.owner);
