@@ -6,7 +6,7 @@ All times are [dilated](full-size.md), in milliseconds, on quiet 32-core EPYCs, 
 
 Hard seeds took 10.1 to 11.6 at p99, nearly all of it at two owners whose one thread for near links was 95% busy. And a request cost 330 µs of processor time, where 0.4.0 took 235.
 
-**Hard seeds now come under 10, with little to spare. The cost of a request fell by only 6%, so 235 µs is missed, and so is "no thread over 70%".**
+**Hard seeds now come under 10, with little to spare. The cost of a request fell by only 6 to 8%, so 235 µs is missed, and so is "no thread over 70%".**
 
 ## The roofline
 
@@ -50,6 +50,24 @@ Three runs side by side, with switches in one build.
 
 Wake-ups are those of client, driver, near-link and shard threads. The 588 is a collapse of two owners that was not traced, and other runs of that seed gave 10.1 and 10.2. So it is no measure of the gain.
 Seed 8312 with 400,000 objects gave 9.42 before and 9.11 with 1 to 5, at 335 and 319 µs.
+
+### On seeds that steered nothing
+
+`4c32ef72` and `60cee76c`, side by side. Both runs of seed 60417 are in doubt, since a node peaked over its eight cores.
+
+| Before → after | Seed 60417 | Seed 27790 | Seed 8312, `--shared-hosts` |
+|---|---|---|---|
+| Near writes' p50 | 4.75 → 5.14 | 4.71 → 5.07 | 16.5 → 15.1 |
+| Their p99 | 8.38 → 8.42 | 8.78 → 8.65 | 118 → 68, beside a floor of 22 |
+| Beyond the path, p99 | 3.4 → 3.5 | 2.9 → 3.3 | |
+| Overseas snapshot reads, p90 | 128 → 21.5 | 20.3 → 24.4 | 181 → 166 |
+| CPU, µs | 347 → 318 | 340 → 313 | 303 → 302 |
+| Packets | 1.53 → 1.33 | 1.60 → 1.37 | 0.97 → 0.98 |
+| The busiest link thread, % | 93 → 82 | 99 → 75 | 80 → 64 |
+| The median driver, % | 77 → 88 | 79 → 87 | 54 → 60 |
+
+Kind seeds keep their p99, and **pay 0.4 at the median** for 8% of the processor time and 14% of the packets. The longer rest is most of that price, and may be why overseas reads took longer on the second seed.
+With shared hosts 438 calls were shed before and 2 after. Another sitting gave 63 with earlier code, so that one pair shows only that no harm was done.
 
 ## What each option gains
 
