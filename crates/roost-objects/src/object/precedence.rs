@@ -15,8 +15,6 @@ pub struct Precedence {
     searched: Option<TaskId>,
     ahead: BTreeSet<TaskId>,
     ahead_of_next: BTreeSet<TaskId>,
-    /// No task in either set has a higher one.
-    newest_serial: u64,
 }
 
 struct HeldTask {
@@ -44,11 +42,6 @@ impl Precedence {
     /// Every timer that the search has passed, whether it goes first or not.
     pub fn found(&self) -> impl Iterator<Item = TaskId> {
         self.ahead.iter().chain(&self.ahead_of_next).copied()
-    }
-
-    /// May say no because of a timer that has ended since.
-    pub fn were_all_set_before(&self, task: TaskId) -> bool {
-        self.newest_serial < task.serial
     }
 
     /// A call passes the task that waits, so no chain is under way and steps count from none again.
@@ -79,7 +72,6 @@ impl Precedence {
         if self.ahead.contains(&id) || self.ahead_of_next.contains(&id) {
             return;
         }
-        self.on_joining(id);
         let goes_first = self.wait.as_mut().is_some_and(|wait| {
             let is_step = id.serial > wait.serial && wait.steps_left > 0;
             wait.steps_left -= u32::from(is_step);
@@ -88,15 +80,9 @@ impl Precedence {
         if goes_first { &mut self.ahead } else { &mut self.ahead_of_next }.insert(id);
     }
 
-    fn on_joining(&mut self, id: TaskId) {
-        let is_first = self.ahead.is_empty() && self.ahead_of_next.is_empty();
-        self.newest_serial = if is_first { id.serial } else { self.newest_serial.max(id.serial) };
-    }
-
     /// A timer's turn has done nothing but set it again for later.
     pub fn on_idle_tick(&mut self, id: TaskId) {
         if self.wait.is_some() {
-            self.on_joining(id);
             self.ahead.remove(&id);
             self.ahead_of_next.insert(id);
         }
@@ -105,7 +91,6 @@ impl Precedence {
     /// A turn has recorded an effect, which need not wait for the rest of a long job.
     pub fn on_effect(&mut self, id: TaskId) {
         if self.wait.is_some() {
-            self.on_joining(id);
             self.ahead.insert(id);
         }
     }

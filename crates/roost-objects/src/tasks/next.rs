@@ -1,8 +1,6 @@
 //! Chooses an object's next task: the first in its queue, but a message or callback lets due timers
 //! go first. So it never sees a job half done, or what a timer should have ended by now.
 //!
-//! The exception is a callback that came in time for them all. Our delay must not cancel what was paid for.
-//!
 //! No timers hold it up for good: it passes a runaway (`spinning`), and see
 //! [`Precedence`](crate::object::Precedence).
 //!
@@ -57,10 +55,6 @@ impl Tasks<'_, '_> {
         object.precedence.begin_wait(first.0, object.header.serial, self.txn.cx.longest_chain);
         if !self.search_due_timers(object, object.time(wall)) {
             return None;
-        }
-        // A timer that was set earlier and is behind it had yet to fall due, so it is no step of a job.
-        if matches!(first.1, Task::Own { .. }) && object.precedence.were_all_set_before(first.0) {
-            return Some(first);
         }
         // One that is due after the expiry rings only if what came before puts that off.
         let can_run =

@@ -1,4 +1,4 @@
-//! A timer that gives up on an answer does not pass one that came in time.
+//! A callback that was held up never finds what a timer should have ended by then.
 
 use roost_sim::{Sim, secs};
 use serde_json::json;
@@ -14,8 +14,8 @@ fn buy_and_cancel_in(sim: &mut Sim, ms: u64) {
 }
 
 #[test]
-fn a_callback_and_a_timer_that_a_migration_holds_up_keep_their_order() {
-    for (ms, expected) in [(3000, ["bought", "cancelled"]), (300, ["cancelled", "bought"])] {
+fn a_hold_lapses_before_a_payment_that_a_migration_has_held_up_beyond_its_end() {
+    for ms in [3000, 300] {
         let mut sim = cluster_with_hall(MANY_SEATS);
         buy_and_cancel_in(&mut sim, ms);
         deploy::<MigratedHall>(&mut sim, 2);
@@ -26,7 +26,7 @@ fn a_callback_and_a_timer_that_a_migration_holds_up_keep_their_order() {
             sim.run_for(secs(1));
         }
         sim.run_for(secs(5));
-        assert_eq!(notes(&mut sim), expected);
+        assert_eq!(notes(&mut sim), ["cancelled", "bought"]);
     }
 }
 
