@@ -18,6 +18,9 @@ pub const KEYS_SURELY_LAST: Duration = Duration::from_mins(10);
 pub struct Place {
     /// Random, and part of each key.
     pub run: String,
+    /// The fingerprint of the call that it began with.
+    #[serde(default)]
+    pub call: Option<u64>,
     pub after: Option<String>,
     pub is_listed: bool,
     /// These may have had their calls, which only their keys can tell.

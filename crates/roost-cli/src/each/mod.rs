@@ -5,6 +5,7 @@
 //! Once those keys may have lapsed, it goes on only if the doubt is accepted.
 //!
 //! An object that fails or is silent holds up no other. It is noted, and tried again by the next command.
+//! A silent one is also asked again as the run goes on, since its key does not last.
 
 use std::cell::Cell;
 use std::num::NonZeroU32;
@@ -15,6 +16,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use futures_util::{StreamExt, stream};
 use roost_client::{Client, Error, ListOptions, Method, Outcome, Target};
+use roost_core::time::Timestamp;
+use roost_sdk::fingerprint::fingerprint;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -28,6 +31,9 @@ use crate::output::{self, printable};
 use crate::signals::StopSignals;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+const ASKS_SILENT_EVERY: Duration = Duration::from_mins(1);
+/// It stops once a call has been in doubt for so long, which leaves time to mend that and go on.
+const LONGEST_SILENCE: Duration = Duration::from_mins(5);
 const CALLS_AT_ONCE: usize = 1024;
 const IDS_PER_PAGE: u32 = 10_000;
 /// A batch has this many seconds' calls, up to what a bookmark can hold of the longest ids.
@@ -82,10 +88,15 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         method: method.clone(),
         args: args.args.get().to_owned().into(),
     };
-    let run = args.run.as_ref().map_or(0, |it| xxh3_64(it.as_bytes()));
-    let name = format!("{class}.{:016x}", roost_sdk::fingerprint::fingerprint(&call) ^ run);
-    let (mut keeper, place) = Keeper::open(&client, name).await?;
-    let place = match place {
+    let call = fingerprint(&call);
+    let name = args.run.as_ref().map_or(call, |it| xxh3_64(format!("{method} {it}").as_bytes()));
+    let (mut keeper, place) = Keeper::open(&client, format!("{class}.{name:016x}")).await?;
+    ensure!(
+        place.as_ref().and_then(|it| it.call).is_none_or(|it| it == call),
+        "this run began with other arguments, so nothing was called. To go on, give those. To call \
+         every object once more, name a new --run"
+    );
+    let mut place = match place {
         Some(place) if place.is_finished() && !args.again => {
             let called = place.called;
             eprintln!(
@@ -109,6 +120,7 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
             first
         }
     };
+    place.call = Some(call);
     let are_keys_good =
         place.sent_by == keeper.last.caller && keeper.last.now < place.sent_at + KEYS_SURELY_LAST;
     if !are_keys_good && let Some(first) = place.sent.first() {
@@ -126,8 +138,8 @@ pub async fn run(args: Args, doubts: &Doubts) -> Result<()> {
         eprintln!("Resuming after {} objects.", place.called);
     }
     let (progress, signals) = (Progress::new("Called", Some(left)), StopSignals::listen()?);
-    let tally = Tally::default();
-    let mut run = Run { args: &args, client: &client, keeper, place, progress, signals, tally };
+    let (args, client, tally, asked_at) = (&args, &client, Tally::default(), keeper.last.now);
+    let mut run = Run { args, client, keeper, place, progress, signals, tally, asked_at };
     let go_on = match args.again {
         true => "run this without --again",
         false => "run this again",
@@ -170,6 +182,8 @@ struct Run<'a> {
     progress: Progress,
     signals: StopSignals,
     tally: Tally,
+    /// When the calls that are in doubt were last sent, or the first of them.
+    asked_at: Timestamp,
 }
 
 /// Of this command's calls.
@@ -224,10 +238,10 @@ impl Run<'_> {
             self.note_sending();
         }
         if !self.place.sent.is_empty() {
-            let batch = std::mem::take(&mut self.place.sent);
-            self.send(batch, true).await?;
+            self.ask_silent().await?;
         }
         while earlier_owed > 0 {
+            self.ask_silent_if_due().await?;
             let batch = Vec::from_iter(self.place.owed.drain(..size.min(earlier_owed)));
             earlier_owed -= batch.len();
             self.send(batch, false).await?;
@@ -235,6 +249,7 @@ impl Run<'_> {
         while !self.place.is_listed {
             let page = page(self.client, &self.args.class, self.place.after.as_deref()).await?;
             for ids in page.ids.chunks(size) {
+                self.ask_silent_if_due().await?;
                 if serde_json::to_string(&self.place)?.len() > MAX_PLACE_BYTES {
                     self.keeper.save(&self.place).await?;
                     bail!("more objects have failed than it can note, so mend them");
@@ -249,7 +264,28 @@ impl Run<'_> {
         self.keeper.save(&self.place).await
     }
 
+    async fn ask_silent_if_due(&mut self) -> Result<()> {
+        let is_due = self.keeper.last.now >= self.asked_at + ASKS_SILENT_EVERY;
+        if is_due && !self.place.sent.is_empty() { self.ask_silent().await } else { Ok(()) }
+    }
+
+    /// Sends the calls that are in doubt again, under their keys.
+    async fn ask_silent(&mut self) -> Result<()> {
+        let batch = std::mem::take(&mut self.place.sent);
+        self.send(batch, true).await?;
+        self.keeper.save(&self.place).await?;
+        self.asked_at = self.keeper.last.now;
+        let (silent, age) = (self.place.sent.len(), self.asked_at.since(self.place.sent_at));
+        ensure!(
+            silent == 0 || age < LONGEST_SILENCE,
+            "{silent} objects have given no answer, and in {} s their calls will be in doubt",
+            KEYS_SURELY_LAST.saturating_sub(age).as_secs()
+        );
+        Ok(())
+    }
+
     fn note_sending(&mut self) {
+        self.asked_at = self.keeper.last.now;
         (self.place.sent_at, self.place.sent_by) =
             (self.keeper.last.now, self.keeper.last.caller.clone());
     }
@@ -302,8 +338,11 @@ impl Run<'_> {
                 let (id, error) = (printable(&due.id), printable(&error.to_string()));
                 output::print(&format_args!("{id}: {error}\n"))?;
             }
+            let silent = place.sent.len();
             tally.note(place, due, answer.err(), was_sent_before);
-            progress.count_one();
+            if place.sent.len() == silent {
+                progress.count_one();
+            }
             if tally.is_hopeless() {
                 trouble.get_or_insert(anyhow!("most calls have failed"));
             }

@@ -198,11 +198,16 @@ impl Cluster {
     }
 
     pub async fn skip_two_hours(&self) {
+        self.skip_minutes(120).await;
+    }
+
+    pub async fn skip_minutes(&self, minutes: u64) {
+        let (seconds, ms) = ((minutes * 60).to_string(), (minutes * 60_000).to_string());
         for node in &self.nodes {
-            self.run(&["fault", "clock", &node.name, "--offset-ms", "7200000"]).await.unwrap();
+            self.run(&["fault", "clock", &node.name, "--offset-ms", &ms]).await.unwrap();
         }
-        until("two hours have passed", async || {
-            self.run(&["accept-time", "--by-seconds", "7200"]).await.is_ok()
+        until("the time has passed", async || {
+            self.run(&["accept-time", "--by-seconds", &seconds]).await.is_ok()
         })
         .await;
     }
