@@ -316,6 +316,11 @@ impl Object {
     }
 
     pub fn expires_at(&self) -> Option<Timestamp> {
+        self.header.expires_at(self.last_write.counts_from(), self.span()?)
+    }
+
+    /// It may be that of an earlier build, depending on when the last write was.
+    fn span(&self) -> Option<Duration> {
         let LastWrite { at, span: writers, .. } = self.last_write;
         let written = self.header.convergence.cluster_time(at);
         let writers = match (writers, self.code.release()) {
@@ -326,8 +331,7 @@ impl Object {
             ))),
             _ => writers,
         };
-        let span = self.rollout.span(self.expire_after, written, writers)?;
-        self.header.expires_at(self.last_write.counts_from(), span)
+        self.rollout.span(self.expire_after, written, writers)
     }
 
     pub fn keys_expire_at(&self) -> Option<Timestamp> {

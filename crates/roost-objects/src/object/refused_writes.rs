@@ -28,6 +28,8 @@ impl Object {
 
     /// It stays owed another if it `would_refuse_again`.
     pub fn begin_owed_span(&mut self, wall: Timestamp, would_refuse_again: bool) {
+        // The new time would pass for that of a write under the latest build, whose span may be shorter.
+        self.last_write.span = self.span();
         self.renew(self.time(wall));
         self.last_write.refused_since.take_if(|_| !would_refuse_again);
     }

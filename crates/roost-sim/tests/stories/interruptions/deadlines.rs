@@ -1,11 +1,19 @@
 //! Neither a timer nor an expiry erases an object for what it could not take.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use roost_core::owner::backup::{ObjectPage, PageNumber};
 use roost_core::request::TimerChoice;
+use roost_sdk::runtime::{
+    Call, Caller, Claims, ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation,
+    Release,
+};
+use roost_sdk::{App, Timestamp};
 use roost_sim::{Sim, metros, ms, secs};
 use serde_json::json;
 
-use super::app::{BareHall, BrokenHall, Hall, LIFETIME, MigratedHall};
+use super::app::{BareHall, BrokenHall, Hall, LIFETIME, MigratedHall, app};
 use super::{
     GATEWAY, MANY_SEATS, are_rows_being_placed, books, call, cluster_with_hall, deploy, hall,
     is_write_applied, mail, notes,
@@ -120,4 +128,43 @@ fn a_write_that_comes_after_the_expiry_brings_nothing_back() {
     deploy::<MigratedHall>(&mut sim, 4);
     sim.run_for(secs(1));
     assert!(!inspect(&mut sim, &hall()).exists && inspect(&mut sim, &books()).exists);
+}
+
+const EARLIER_SPAN: Duration = secs(100);
+
+/// A deploy that has shortened the span at that time, which applies from each object's next write.
+struct Shortened(App, Timestamp);
+
+impl Classes for Shortened {
+    fn class(&self, name: &str) -> Option<&ClassInfo> {
+        Classes::class(&self.0, name)
+    }
+
+    fn admits(&self, object: (&str, &str), call: &Call, asker: (&Caller, &Claims)) -> bool {
+        Classes::admits(&self.0, object, call, asker)
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
+        Classes::invoke(&self.0, invocation)
+    }
+
+    fn longest_span_since(&self, _: &str, _: &str, written: Timestamp) -> Duration {
+        if written < self.1 { EARLIER_SPAN } else { LIFETIME }
+    }
+}
+
+#[test]
+fn a_refused_write_earns_the_objects_own_span_and_not_a_later_deploys_shorter_one() {
+    let mut sim = cluster_with_hall(1);
+    sim.run_for(secs(1));
+    let now = sim.core(GATEWAY).unwrap().context().now.wall;
+    let classes = Arc::new(Shortened(app::<Hall>(), now));
+    let release = Release { deploy: DeployNumber(2), classes };
+    sim.nodes().for_each(|id| sim.load_deploy(id, release.clone()));
+    sim.nodes().for_each(|id| sim.block(id, "note"));
+    assert!(!is_write_applied(&mut sim));
+    sim.run_for(2 * EARLIER_SPAN - secs(10));
+    assert!(inspect(&mut sim, &hall()).exists, "it has fallen to the shorter span");
+    sim.run_for(secs(11));
+    assert!(!inspect(&mut sim, &hall()).exists);
 }
