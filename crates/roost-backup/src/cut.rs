@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, ShardId, Version};
 use roost_core::owner::backup::{
-    ChannelBalance, Doubt, Export, Exported, Filter, spaces_between_objects,
+    ChannelBalance, Doubt, Export, Exported, Filter, spaces_beside_objects, spaces_between_objects,
 };
 use roost_core::storage::{RebuiltShard, ShardView};
 
@@ -128,8 +128,10 @@ impl<'a> Cut<'a> {
     ) -> Result<(u64, BTreeSet<Doubt>)> {
         let &mut Self { reader, stamp, ref charter, ref shards, ref mut export, .. } = self;
         let shards = shards.iter().copied();
+        let objects = [Filter::default().prefix()].into();
+        let spaces = Spaces::TheseAndUnder(spaces_beside_objects().into(), objects);
         let load = async |shard| match charter.shards.contains(&shard) {
-            true => anyhow::Ok((shard, reader.load(shard, stamp, &Spaces::Objects).await?.0)),
+            true => anyhow::Ok((shard, reader.load(shard, stamp, &spaces).await?.0)),
             false => Ok((shard, empty(shard))),
         };
         let (mut views, mut erased) = (stream::iter(shards).map(load).buffered(SHARDS_AT_ONCE), 0);

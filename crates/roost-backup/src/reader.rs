@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_core::ids::{ObjectKey, ShardId};
+use roost_core::ids::ShardId;
 use roost_core::storage::{RebuiltShard, ShardView, Space, WriteSet};
 
 use crate::archive::{Archive, BadFile, Charter, on_any_core};
@@ -64,7 +64,6 @@ pub(crate) enum Spaces {
     These(Arc<[Space]>),
     /// Also those of the objects whose keys start with any of the prefixes.
     TheseAndUnder(Arc<[Space]>, Arc<[Bytes]>),
-    Objects,
 }
 
 impl Spaces {
@@ -77,7 +76,6 @@ impl Spaces {
                 prefixes.iter().any(overlaps)
                     || Self::These(spaces.clone()).has_any_between(first, last)
             }
-            Self::Objects => (first.first()..=last.first()).contains(&Some(&ObjectKey::TAG)),
         }
     }
 
@@ -88,7 +86,6 @@ impl Spaces {
                 spaces.iter().any(|it| *it.0 == *space)
                     || prefixes.iter().any(|it| space.starts_with(it))
             }
-            Self::Objects => space.first() == Some(&ObjectKey::TAG),
         }
     }
 }

@@ -215,7 +215,7 @@ impl Sim {
     }
 
     /// Returns how many objects were imported.
-    pub(crate) fn import_objects(&mut self, backup: &Backup) -> usize {
+    pub fn import_objects(&mut self, backup: &Backup) -> usize {
         let floors = self.order(Order::Report, &mut idle).into_iter().map(|it| it.version_floor);
         let known = floors.fold(backup.version_floor, Version::max);
         let floor = floor_for_restore(known, backup.time, self.true_time()).expect("a floor");

@@ -46,7 +46,7 @@ pub use self::mail_in_doubt::MailInDoubt;
 pub use self::open_asks::OpenAsks;
 pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
-pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};
+pub use self::reading::{CutAnswer, Filter, Query, spaces_beside_objects, spaces_between_objects};
 pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_delay, is_timer};
 pub(crate) use self::replace::{
     ReplacementOutcome, STEP_BYTES, charge_step, commit_converted_rows, discard_staged_rows,

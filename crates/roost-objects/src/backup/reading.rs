@@ -4,19 +4,23 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_api::runtime::Stride;
 use roost_storage::copier::row_cost;
 use roost_storage::{ShardView, Space, SpaceView};
+use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{PAGE_BYTES, is_portable};
 use crate::channel::{last_received, outbox_position};
 use crate::messages::{ChannelRecord, Handoff, Mail};
+use crate::object::OutageRecord;
 use crate::rows::{
-    CHANNELS, HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
+    CHANNELS, HELD_MAIL, Header, LAST_ALARM_SET, LAST_WRITE_ROW, LastWrite, OUTBOX, Presence,
+    RowsExt, VERSION_FLOOR, decode, version_floor,
 };
 use crate::tasks::is_cancelled_timer;
 
@@ -25,9 +29,14 @@ const ANSWER_BYTES: usize = 1 << 20;
 /// What finding an object costs, counted as bytes, so that many empty ones end an answer too.
 const OBJECT_BYTES: usize = 1 << 10;
 
-/// All that an export reads before its last round, which reads only objects' spaces.
+/// All that an export reads before its last round.
 pub fn spaces_between_objects() -> Vec<Space> {
     [&CHANNELS, &OUTBOX, &HELD_MAIL, &VERSION_FLOOR].map(Space::clone).into()
+}
+
+/// All that its last round reads besides the objects' own spaces.
+pub fn spaces_beside_objects() -> Vec<Space> {
+    vec![LAST_ALARM_SET.clone()]
 }
 
 /// Which objects an export has.
@@ -157,6 +166,7 @@ fn read_objects(
     mut after: Option<Bytes>,
 ) -> CutAnswer {
     let (mut found, mut bytes, prefix) = (Vec::new(), 0, filter.prefix());
+    let outages = OutageRecord::read(&cut.space(&LAST_ALARM_SET));
     while bytes < ANSWER_BYTES {
         // The command of 0.5.0 begins before the prefix.
         let is_past = |space: &Space| space.0 > prefix && !space.0.starts_with(&prefix);
@@ -181,6 +191,11 @@ fn read_objects(
             if !header.importing {
                 rows.retain(|(row, value)| !is_cancelled_timer(&view, row, value));
             }
+            // Whatever may expire has an alarm.
+            if header.alarm.is_some() && header.schema.is_some() {
+                let owed = outages.owed_to(object.tenant(), &header);
+                add_uncounted_time(&mut rows, after.is_none(), (&header, &view), owed);
+            }
             found.push(CutItem::Rows {
                 object,
                 header: header.into(),
@@ -191,6 +206,23 @@ fn read_objects(
         from = if after.is_some() { Bound::Included(space) } else { Bound::Excluded(space) };
     }
     CutAnswer { found, rest: Some(Part::Objects { filter, from, after }) }
+}
+
+/// The shard's record of its outages stays behind, so the object takes its share along in its last page.
+fn add_uncounted_time(
+    rows: &mut Vec<(Bytes, Bytes)>,
+    are_last: bool,
+    (header, space): (&Header, &SpaceView),
+    owed: Duration,
+) {
+    if owed.is_zero() {
+        return;
+    }
+    let mut last_write = LastWrite::of(header, space);
+    last_write.uncounted += owed;
+    rows.retain(|(row, _)| row != LAST_WRITE_ROW);
+    let value = last_write.row_to_save(header).filter(|_| are_last).map(codec::encode);
+    rows.extend(value.map(|it| (Bytes::from_static(LAST_WRITE_ROW), it)));
 }
 
 fn portable_page(space: &SpaceView, after: Option<&[u8]>) -> Stride {

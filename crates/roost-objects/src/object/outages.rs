@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_api::failed::NEVER;
+use roost_api::runtime::Rows;
 use roost_raft::{Downtime, Leader};
 use roost_types::time::Timestamp;
 
 use super::Object;
-use crate::rows::{ALARMS, LAST_ALARM_SET, RowsExt, decode, row};
+use crate::rows::{ALARMS, Header, LAST_ALARM_SET, RowsExt, decode, row};
 use crate::txn::Txn;
 
 /// Then a tenant. Beside the shard's other notes of the time, where earlier releases carry it along unread.
@@ -47,7 +48,12 @@ fn is_shut(spans: &[OutageSpan]) -> bool {
 
 impl OutageRecord {
     pub fn load(log: &Leader<'_>) -> Self {
-        let rows = log.space(&LAST_ALARM_SET).under(PREFIX, None, usize::MAX).into_iter();
+        Self::read(&log.space(&LAST_ALARM_SET))
+    }
+
+    /// From the shard's notes of the time.
+    pub fn read(notes: &impl Rows) -> Self {
+        let rows = notes.under(PREFIX, None, usize::MAX).into_iter();
         let tenant = |row: &[u8]| String::from_utf8_lossy(&row[PREFIX.len()..]).into_owned();
         let spans = rows.map(|(row, spans)| (tenant(&row), decode(&spans))).collect();
         let (last_end, unsaved, downtime, map_version) = Default::default();
@@ -115,14 +121,28 @@ impl OutageRecord {
         }
     }
 
+    /// What a sleeping object has yet to be given, of the outages that are over.
+    pub fn owed_to(&self, tenant: &str, header: &Header) -> Duration {
+        let (mut clock, mut owed) = (header.convergence.cluster_time(header.time), Duration::ZERO);
+        for (start, end) in self.spans_for(tenant).into_iter().filter(|it| it.1 != NEVER) {
+            owed += end.since(start.max(clock));
+            clock = clock.max(end);
+        }
+        owed
+    }
+
+    /// The shard's and the tenant's, by their starts.
+    fn spans_for(&self, tenant: &str) -> Vec<OutageSpan> {
+        let both = [WHOLE_SHARD, tenant].into_iter().filter_map(|it| self.spans.get(it));
+        let mut spans = Vec::from_iter(both.flatten().copied());
+        spans.sort_unstable();
+        spans
+    }
+
     #[cold]
     fn put_off_expiry(&self, object: &mut Object, now: Timestamp) {
-        let spans_of = |tenant| self.spans.get(tenant).map_or(&[][..], Vec::as_slice);
-        let (of_shard, of_tenant) = (spans_of(WHOLE_SHARD), spans_of(object.key.tenant()));
-        let is_shut = is_shut(of_tenant);
-        let mut spans = [of_shard, of_tenant].concat();
-        spans.sort_unstable();
-        for (start, end) in spans {
+        let is_shut = self.spans.get(object.key.tenant()).is_some_and(|it| is_shut(it));
+        for (start, end) in self.spans_for(object.key.tenant()) {
             let (start, end) = (start.max(object.clock()), end.min(now));
             if start < end && object.discount((start, end)) {
                 object.header.time = object.time(end);

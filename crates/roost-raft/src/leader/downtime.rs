@@ -4,6 +4,7 @@
 //! another leader serve, it counts all of that time.
 
 use roost_types::time::{Instant, Now, Timestamp};
+use roost_types::wire::raft::SenderInfo;
 
 use crate::timing::SILENCE;
 
@@ -42,6 +43,14 @@ impl DowntimeWatch {
 
     pub fn stopped_at(time: Timestamp) -> Self {
         Self { served: LastServed::BeforeStart(time), ended: None }
+    }
+
+    /// A message that has waited for a paused node says nothing of the present. Its echo dates it.
+    pub fn on_heard_serving(&mut self, from: SenderInfo) {
+        let sent = from.sent_after.map_or(from.arrived, |it| from.arrived.min(it + SILENCE));
+        if !matches!(self.served, LastServed::At(known) if known > sent) {
+            *self = Self::served_at(sent);
+        }
     }
 
     /// This member leads, and could take a write.

@@ -169,7 +169,7 @@ impl Replica {
         self.timer.on_leader(self.voter.promise(term, cx.now.instant, append.promise));
         self.early.forget();
         if append.serves {
-            self.downtime = DowntimeWatch::served_at(from.arrived);
+            self.downtime.on_heard_serving(from);
         }
         self.member.remember_if_empty(cx, host);
         if let Role::Following(follower) = &mut self.role

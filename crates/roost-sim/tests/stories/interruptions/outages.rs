@@ -6,8 +6,8 @@ use roost_sim::{Sim, metros, ms, secs};
 use serde_json::json;
 
 use super::app::{Hall, LIFETIME};
-use super::{GATEWAY, books, cluster_with_hall, deploy, hall};
-use crate::raw::{inspect, write};
+use super::{GATEWAY, books, cluster_with_hall, deploy, hall, is_write_applied};
+use crate::raw::{inspect, read, write, write_request};
 
 const AGE: Duration = secs(8);
 const OUTAGE: Duration = secs(100);
@@ -26,6 +26,10 @@ fn assert_expires_after(sim: &mut Sim, left: Duration) {
     assert!(!inspect(sim, &hall()).exists, "more than the outage was left out");
 }
 
+fn is_open(sim: &mut Sim) -> bool {
+    read(sim, GATEWAY, &hall(), "is_open", json!({})) == true
+}
+
 fn crash_for_a_while(sim: &mut Sim, count: usize) {
     // A node's note of the time is synced with its next write.
     write(sim, GATEWAY, &books(), "enter", json!({"line": ""}));
@@ -42,6 +46,25 @@ fn an_object_has_what_was_left_of_its_span_after_its_shard_has_stopped() {
     for crashed in [3, 5] {
         let mut sim = with_aged_hall();
         crash_for_a_while(&mut sim, crashed);
+        assert_expires_after(&mut sim, LIFETIME - AGE);
+    }
+}
+
+#[test]
+fn so_it_has_if_the_members_were_paused_and_then_read_old_heartbeats() {
+    for (followers, with_leader) in [(3, false), (4, false), (2, true), (4, true)] {
+        let mut sim = with_aged_hall();
+        let (_, leader) = sim.holding_lease(&hall()).unwrap();
+        let mut paused = sim.others(&[leader])[..followers].to_vec();
+        paused.iter().for_each(|&id| sim.pause(id));
+        if with_leader {
+            sim.run_for(ms(if followers == 4 { 100 } else { 600 }));
+            sim.pause(leader);
+            paused.push(leader);
+        }
+        sim.run_for(OUTAGE);
+        paused.iter().for_each(|&id| sim.resume(id));
+        sim.wait_until_healthy();
         assert_expires_after(&mut sim, LIFETIME - AGE);
     }
 }
@@ -86,4 +109,71 @@ fn an_object_has_what_was_left_of_its_span_after_its_tenant_is_resumed() {
     sim.run_for(OUTAGE);
     sim.resume_tenant("default", json!({})).unwrap();
     assert_expires_after(&mut sim, LIFETIME - AGE);
+}
+
+#[test]
+fn an_object_that_has_slept_through_an_outage_gains_by_it_after_a_restore() {
+    let mut sim = cluster_with_hall(1);
+    let nodes = Vec::from_iter(sim.nodes());
+    nodes.iter().for_each(|&id| sim.crash(id));
+    sim.run_for(secs(10));
+    nodes.iter().for_each(|&id| sim.restart(id));
+    sim.wait_until_healthy();
+    let backup = sim.export();
+    let mut sim = sim.into_successor(&metros(&[5]), OUTAGE);
+    deploy::<Hall>(&mut sim, 2);
+    sim.import_shut(&backup);
+    sim.resume_tenant("default", json!({})).unwrap();
+    assert_expires_after(&mut sim, LIFETIME);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_object_is_kept_while_its_client_is_cut_off_from_its_healthy_shard() {
+    let mut sim = with_aged_hall();
+    let (_, leader) = sim.holding_lease(&hall()).unwrap();
+    let gateway = sim.others(&[leader])[0];
+    sim.isolate(&[gateway]);
+    for _ in 0..LIFETIME.as_secs() {
+        sim.begin_request(gateway, write_request(&hall(), "note", json!({"what": ""})));
+        sim.run_for(secs(1));
+    }
+    sim.heal();
+    sim.wait_until_healthy();
+    assert!(is_open(&mut sim), "KNOWN BUG: it expired while its client was trying");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_no_part_of_an_outage_counts_though_the_next_leader_restarts_in_it() {
+    let mut sim = with_aged_hall();
+    let nodes = Vec::from_iter(sim.nodes());
+    nodes.iter().for_each(|&id| sim.isolate(&[id]));
+    sim.run_for(2 * OUTAGE);
+    nodes.iter().for_each(|&id| sim.restart(id));
+    sim.heal();
+    sim.wait_until_healthy();
+    assert!(is_open(&mut sim), "KNOWN BUG: the outage has counted up to the restart");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_object_is_kept_for_as_long_as_its_writes_are_blocked() {
+    let mut sim = with_aged_hall();
+    sim.nodes().for_each(|id| sim.block(id, "note"));
+    assert!(!is_write_applied(&mut sim));
+    sim.run_for(OUTAGE);
+    sim.unblock_all();
+    assert!(is_open(&mut sim), "KNOWN BUG: it expired while it could take no write");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_import_into_an_open_tenant_leaves_an_object_the_rest_of_its_span() {
+    let mut sim = with_aged_hall();
+    let backup = sim.export();
+    let mut sim = sim.into_successor(&metros(&[5]), OUTAGE);
+    deploy::<Hall>(&mut sim, 2);
+    sim.import_objects(&backup);
+    assert!(is_open(&mut sim), "KNOWN BUG: it went as soon as it was imported");
 }
