@@ -1,7 +1,8 @@
 //! Random [`Errand`]s. Time may erase none before its work has ended, must erase each in the end, and
-//! no call may see one that is past its deadline.
+//! no call may see one that is past its deadline. An expiry is never early, and is late only by the
+//! time for which the errand's own shard was out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_core::ids::ObjectKey;
@@ -12,7 +13,7 @@ use roost_sdk::runtime::Call;
 use roost_sdk::serde::de::DeserializeOwned;
 
 use crate::dice::{Dice, ms, secs};
-use crate::errand::{Errand, ErrandStep, Fate, PassedEnd, WITNESS, Witness};
+use crate::errand::{ERRAND_LIFETIME, Errand, ErrandStep, ErrandView, Fate, WITNESS, Witness};
 use crate::shard_threads::SHARD_THREADS;
 use crate::{Flaw, Nemesis, Seed, Sim, Tally, Traffic, metros, object_key, plain_request};
 
@@ -25,13 +26,16 @@ const AUDIT_LIMIT: Duration = secs(900);
 /// A timer that is later than this counts as delayed.
 const ON_TIME_MS: u64 = 250;
 
+/// A lease outlasts the last write that its leader could take, and a follower's last word of it.
+const OUTAGE_BEGINS_EARLIER_BY: Duration = secs(1);
+
 #[derive(Default)]
 pub struct Errands {
     started: usize,
-    /// Each with its errand's number.
-    probes: Vec<(ClientId, usize)>,
-    /// So many had been started when some shard was last seen not to serve. That puts an expiry off.
-    started_before_outage: usize,
+    /// Each with when it was sent.
+    probes: Vec<(ClientId, ObjectKey, Duration)>,
+    /// The latest that showed data, with when it came.
+    views: BTreeMap<ObjectKey, (ErrandView, Duration)>,
     /// Those that the audit has seen to be gone.
     erased: BTreeSet<String>,
 }
@@ -122,10 +126,10 @@ impl Errands {
         if self.started == 0 || sim.dice.chance(0.4) {
             let (steps, within_ms) = random_plan(&mut sim.dice);
             begin(sim, &errand_key(self.started), Errand::CALL.start(steps, within_ms));
+            sim.watch_outages_of(errand_key(self.started));
             self.started += 1;
         }
-        let number = self.started.saturating_sub(sim.dice.usize(1..20));
-        let recent = errand_key(number);
+        let recent = errand_key(self.started.saturating_sub(sim.dice.usize(1..20)));
         match sim.dice.u8(..10) {
             0 => {
                 let gateway = sim.any_gateway();
@@ -134,29 +138,52 @@ impl Errands {
             1 | 2 => {
                 begin(sim, &object_key(Witness::NAME, WITNESS), Witness::CALL.visit(recent.id()));
             }
-            _ => self.probes.push((begin(sim, &recent, Errand::CALL.probe()), number)),
+            _ => self.probes.push((begin(sim, &recent, Errand::CALL.view()), recent, sim.now())),
         }
     }
 
     fn take_answers(&mut self, sim: &mut Sim) {
-        if sim.health().is_err() {
-            self.started_before_outage = self.started;
-        }
-        self.probes.retain(|&(client, number)| {
-            let Some(end) = sim.poll(client) else { return true };
+        for (client, errand, sent) in std::mem::take(&mut self.probes) {
+            let Some(end) = sim.poll(client) else {
+                self.probes.push((client, errand, sent));
+                continue;
+            };
             if let Some(answer) = end.and_then(|it| it.answer.ok()) {
                 let json = answer.result.expect("it refuses nothing");
-                let passed: Option<PassedEnd> = serde_json::from_slice(&json).expect("its type");
-                // If the time is put back after a jump, an object's expiry counts anew.
-                let has_jumped = sim.tally.get("fault: clock jumped by hours or days") > 0;
-                let may_last_longer = has_jumped || number < self.started_before_outage;
-                let passed = passed.filter(|it| *it == PassedEnd::Deadline || !may_last_longer);
-                let errand = errand_key(number);
-                assert_eq!(passed, None, "{errand:?} answered a call after its deadline");
+                self.judge(sim, errand, sent, serde_json::from_slice(&json).expect("its type"));
                 sim.tally.note("errands probed");
             }
-            false
-        });
+        }
+    }
+
+    fn judge(&mut self, sim: &mut Sim, errand: ObjectKey, sent: Duration, view: ErrandView) {
+        let is_past_deadline = |it: &ErrandView| it.deadline.is_some_and(|at| at <= view.now);
+        assert!(!is_past_deadline(&view), "{errand:?} answered a call after its deadline");
+        let Some(written) = view.written else {
+            if let Some((earlier, came)) = self.views.get(&errand)
+                && *came < sent
+                && !is_past_deadline(earlier)
+            {
+                let age = view.now.since(earlier.written.expect("it showed data"));
+                assert!(age >= ERRAND_LIFETIME, "{errand:?} was gone {age:?} after a write");
+                sim.tally.note("errands seen to have expired");
+            }
+            return;
+        };
+        let age = view.now.since(written);
+        // If the time is put back after a jump, an object's expiry counts anew.
+        if age >= ERRAND_LIFETIME && sim.tally.get("fault: clock jumped by hours or days") == 0 {
+            let (since, outages) = (sent.saturating_sub(age), sim.outages_of(&errand));
+            let out = (outages.iter().filter(|it| it.end > since))
+                .map(|it| it.end - it.start.saturating_sub(OUTAGE_BEGINS_EARLIER_BY).max(since));
+            assert!(
+                age < ERRAND_LIFETIME + out.sum(),
+                "{errand:?} answered a call after its deadline: {age:?} after a write at about \
+                 {since:?}, with the outages {outages:?}"
+            );
+            sim.tally.note("errands kept by an outage");
+        }
+        self.views.insert(errand, (view, sim.now()));
     }
 
     /// Returns what is still unfinished, and panics at any error that waiting cannot fix.

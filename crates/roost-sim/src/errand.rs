@@ -40,6 +40,16 @@ pub enum PassedEnd {
     Expiry,
 }
 
+/// What a call finds of an errand, by the errand's own time.
+#[data]
+#[derive(Copy)]
+pub struct ErrandView {
+    pub now: Timestamp,
+    /// `None` if it has no data.
+    pub written: Option<Timestamp>,
+    pub deadline: Option<Timestamp>,
+}
+
 #[derive(State)]
 pub struct Errand {
     progress: Cell<Option<Progress>>,
@@ -64,6 +74,11 @@ impl Errand {
             true => Some(PassedEnd::Deadline),
             false => (written + ERRAND_LIFETIME <= turn.now()).then_some(PassedEnd::Expiry),
         }
+    }
+
+    pub fn view(&mut self, turn: &mut Turn<Self>) -> ErrandView {
+        let (written, deadline) = self.progress.get().map(|it| (it.written, it.deadline)).unzip();
+        ErrandView { now: turn.now(), written, deadline: deadline.flatten() }
     }
 
     pub fn exists(&self) -> bool {

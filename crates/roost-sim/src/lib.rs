@@ -48,6 +48,7 @@ mod membership;
 mod nemesis;
 mod network;
 mod on_call;
+mod outages;
 mod past_restores;
 mod payments;
 mod reboots;
@@ -143,6 +144,7 @@ pub struct Sim {
     /// Of all nodes, since it was last taken.
     work: Work,
     reboots: Option<reboots::Reboots>,
+    outages: Option<outages::Outages>,
     time_errors: time_errors::TimeErrors,
     standby: time_orders::Standby,
     clients: clients::Clients,
@@ -286,6 +288,7 @@ impl Sim {
             time_errors: Default::default(),
             standby: Default::default(),
             reboots: None,
+            outages: None,
             clients: Default::default(),
             watches: Default::default(),
             broadcasts: Vec::new(),
@@ -330,6 +333,7 @@ impl Sim {
                 Some((_, event)) => self.happen(event),
                 None => return false,
             }
+            self.look_for_outages();
         }
         true
     }

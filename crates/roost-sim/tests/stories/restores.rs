@@ -248,7 +248,7 @@ fn a_confined_import_draws_its_shard_within_its_sites_before_any_row_comes() {
     assert_eq!(holders, sites);
 }
 
-/// A cart is imported a day after it expired in the old cluster.
+/// The cart has a day left at the export, and is imported a month later.
 #[test]
 fn an_import_does_not_start_an_objects_expiry_anew() {
     let (mut sim, cart) = (Sim::new(Seed(7)), object_key("cart", "ann"));

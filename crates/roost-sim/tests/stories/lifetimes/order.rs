@@ -249,6 +249,25 @@ fn a_leap_of_the_time_rings_no_timer_that_was_due_after_the_expiry() {
 }
 
 #[test]
+fn an_outage_rings_a_timer_only_if_it_puts_the_expiry_off_beyond_that() {
+    // The timer is due 10 s after the expiry.
+    let (gone, kept) = ([json!([]), json!([])], [json!(["remind"]), json!(["reminder"])]);
+    for (outage_s, [desk, clerk]) in [(5, gone), (3620, kept)] {
+        let mut sim = cluster();
+        call(&mut sim, DESK, "remind");
+        sim.nodes().for_each(|id| sim.crash(id));
+        sim.run_for(secs(outage_s));
+        sim.nodes().for_each(|id| sim.restart(id));
+        sim.wait_until_healthy();
+        sim.run_for(secs(1));
+        sim.set_time(3_620_000 - 1000 * outage_s as i64);
+        assert_eq!(notes(&mut sim, DESK), desk);
+        sim.run_for(secs(1));
+        assert_eq!(notes(&mut sim, CLERK), clerk);
+    }
+}
+
+#[test]
 fn a_move_order_puts_no_expiry_off() {
     let mut sim = cluster();
     call(&mut sim, DESK, "hello");
