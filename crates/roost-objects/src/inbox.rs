@@ -160,8 +160,10 @@ impl Owner<'_> {
         let is_newborn = handoff.reason == MoveReason::Birth
             && from == self.txn.cx.map.registrar(Slot::of(&key));
         let (header, patch) = self.migrations().on_arrival(from, handoff);
+        let left_at = header.convergence.cluster_time(header.time);
         let object = self.instantiate(&key, header, Life::Here);
         self.with(object, |owner, object| {
+            object.discount_transit(&owner.txn, left_at);
             owner.tasks().adopt_failed_work(object);
             owner.tasks().sweep_old_timers(object);
             list_resident(&mut owner.txn, &owner.node.bulletins, object, !is_newborn);

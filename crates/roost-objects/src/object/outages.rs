@@ -13,7 +13,7 @@ use roost_raft::{Downtime, Leader};
 use roost_types::time::Timestamp;
 
 use super::Object;
-use crate::rows::{ALARMS, Header, LAST_ALARM_SET, RowsExt, decode, row};
+use crate::rows::{ALARMS, Header, LAST_ALARM_SET, LastWrite, RowsExt, decode, row};
 use crate::txn::Txn;
 
 /// Then a tenant. Beside the shard's other notes of the time, where earlier releases carry it along unread.
@@ -28,6 +28,9 @@ const SPANS_KEPT: usize = 16;
 /// Otherwise the alarm of an object that was about to expire would ring all the time while it is shut.
 const LEAST_LEFT_WHILE_SHUT: Duration = Duration::from_secs(5);
 
+/// A quicker move is no outage, as a quick failover is none.
+const SLOW_MOVE: Duration = Duration::from_secs(1);
+
 /// In the cluster's time. It ends at [`NEVER`] while the tenant is shut.
 type OutageSpan = (Timestamp, Timestamp);
 
@@ -36,6 +39,8 @@ pub struct OutageRecord {
     spans: BTreeMap<String, Vec<OutageSpan>>,
     /// No span ends later.
     last_end: Timestamp,
+    /// No tenant that is shut was shut later.
+    last_shut_at: Timestamp,
     unsaved: BTreeSet<String>,
     /// The last that this leader has counted.
     downtime: Option<Downtime>,
@@ -56,8 +61,8 @@ impl OutageRecord {
         let rows = notes.under(PREFIX, None, usize::MAX).into_iter();
         let tenant = |row: &[u8]| String::from_utf8_lossy(&row[PREFIX.len()..]).into_owned();
         let spans = rows.map(|(row, spans)| (tenant(&row), decode(&spans))).collect();
-        let (last_end, unsaved, downtime, map_version) = Default::default();
-        Self { spans, last_end, unsaved, downtime, map_version }
+        let (last_end, last_shut_at, unsaved, downtime, map_version) = Default::default();
+        Self { spans, last_end, last_shut_at, unsaved, downtime, map_version }
     }
 
     /// Comes before any object is used.
@@ -71,7 +76,9 @@ impl OutageRecord {
         {
             self.add(WHOLE_SHARD, (start, end));
         }
-        if self.map_version.replace(txn.cx.map.version) != Some(txn.cx.map.version) {
+        if self.map_version.replace(txn.cx.map.version) != Some(txn.cx.map.version)
+            || txn.cx.now.wall < self.last_shut_at
+        {
             self.review_tenants(txn);
         }
         if !self.unsaved.is_empty() && downtime.is_none_or(|it| it.is_over) && txn.log().has_room()
@@ -85,6 +92,12 @@ impl OutageRecord {
     #[cold]
     fn review_tenants(&mut self, txn: &Txn<'_>) {
         let (map, now) = (&txn.cx.map, txn.cx.now.wall);
+        // The time has been put back, and the tenant is shut all the same.
+        let is_ahead = |spans: &[OutageSpan]| is_shut(spans) && spans[spans.len() - 1].0 > now;
+        let ahead = self.spans.iter().filter(|it| is_ahead(it.1)).map(|it| it.0.clone());
+        for tenant in Vec::from_iter(ahead) {
+            self.add(&tenant, (now, NEVER));
+        }
         for (tenant, spans) in &mut self.spans {
             if is_shut(spans) && !map.refuses_clients(tenant) {
                 spans.last_mut().into_iter().for_each(|(_, end)| *end = now);
@@ -97,6 +110,8 @@ impl OutageRecord {
             }
         }
         self.last_end = self.spans.values().flatten().map(|it| it.1).max().unwrap_or_default();
+        let shut = self.spans.values().flatten().filter(|it| it.1 == NEVER);
+        self.last_shut_at = shut.map(|it| it.0).max().unwrap_or_default();
     }
 
     fn add(&mut self, tenant: &str, (mut start, end): OutageSpan) {
@@ -161,6 +176,18 @@ impl Object {
     /// In the cluster's time. Every outage before this has been counted.
     fn clock(&self) -> Timestamp {
         self.header.convergence.cluster_time(self.header.time)
+    }
+
+    /// It has just arrived. Between two shards it could take no write, whether or not they served.
+    pub fn discount_transit(&mut self, txn: &Txn<'_>, left_at: Timestamp) {
+        let now = txn.cx.now.wall;
+        if now.since(left_at) > SLOW_MOVE && self.may_expire() {
+            // This shard's outages meanwhile are a part of that time.
+            let brought = LastWrite::of(&self.header, &txn.space(&self.space));
+            self.last_write.uncounted = brought.uncounted;
+            self.discount((left_at, now));
+            self.header.time = self.time(now);
+        }
     }
 
     /// Leaves the span out of its age, and says so, unless it had expired by then.

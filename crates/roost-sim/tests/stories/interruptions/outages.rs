@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use roost_sim::{Sim, metros, ms, secs};
+use roost_sim::{Seed, Sim, metros, ms, secs};
 use serde_json::json;
 
 use super::app::{Hall, LIFETIME};
-use super::{GATEWAY, books, cluster_with_hall, deploy, hall, is_write_applied};
+use super::{GATEWAY, books, call, cluster_with_hall, deploy, hall, is_write_applied};
 use crate::raw::{inspect, read, write, write_request};
 
 const AGE: Duration = secs(8);
@@ -125,6 +125,39 @@ fn an_object_that_has_slept_through_an_outage_gains_by_it_after_a_restore() {
     sim.import_shut(&backup);
     sim.resume_tenant("default", json!({})).unwrap();
     assert_expires_after(&mut sim, LIFETIME);
+}
+
+#[test]
+fn a_shut_tenants_object_is_kept_though_the_time_is_put_back() {
+    let mut sim = with_aged_hall();
+    let backup = sim.export();
+    let mut sim = sim.into_successor(&metros(&[5]), secs(1));
+    deploy::<Hall>(&mut sim, 2);
+    sim.set_time(600_000);
+    sim.import_shut(&backup);
+    sim.set_time(0);
+    sim.run_for(OUTAGE);
+    sim.resume_tenant("default", json!({})).unwrap();
+    assert!(is_open(&mut sim), "it expired while its tenant was shut");
+    sim.run_for(2 * LIFETIME);
+    assert!(!is_open(&mut sim), "it no longer expires");
+}
+
+#[test]
+fn an_object_has_what_was_left_of_its_span_after_it_was_stuck_between_two_shards() {
+    let mut sim = Sim::new(Seed(7));
+    deploy::<Hall>(&mut sim, 1);
+    call(&mut sim, "open", json!({"seats": 1}));
+    sim.run_for(AGE);
+    let london = ["lon1", "lon2", "lon3", "lon4", "lon5"].map(|it| sim.node(it));
+    sim.begin_move(sim.node("nyc1"), &hall(), sim.site("lon1"));
+    assert!(sim.run_until(secs(2), |sim| sim.holding_lease(&hall()).is_none()));
+    sim.isolate(&london);
+    sim.run_for(OUTAGE);
+    assert_eq!(sim.holding_lease(&hall()), None, "it is to be stuck");
+    sim.heal();
+    assert!(sim.run_until(secs(10), |sim| sim.holding_lease(&hall()).is_some()));
+    assert_expires_after(&mut sim, LIFETIME - AGE);
 }
 
 #[test]
