@@ -1,6 +1,6 @@
 //! Random [`Errand`]s. Time may erase none before its work has ended, must erase each in the end, and
 //! no call may see one that is past its deadline. An expiry is never early, and is late only by the
-//! time for which the errand's own shard was out.
+//! time for which the errand's own shard was out, or it was between two.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,8 +26,13 @@ const AUDIT_LIMIT: Duration = secs(900);
 /// A timer that is later than this counts as delayed.
 const ON_TIME_MS: u64 = 250;
 
-/// A lease outlasts the last write that its leader could take, and a follower's last word of it.
+/// A lease outlasts a follower's last word of its leader, from which the next leader counts.
 const OUTAGE_BEGINS_EARLIER_BY: Duration = secs(1);
+/// A shorter gap is a move or a handover, in which no leader falls silent.
+const SHORTEST_FAILOVER: Duration = ms(250);
+
+/// Calls go to so many of the latest errands.
+const RECENT: usize = 20;
 
 #[derive(Default)]
 pub struct Errands {
@@ -122,14 +127,14 @@ fn read<T: DeserializeOwned>(sim: &mut Sim, object: &ObjectKey, call: Call) -> R
 
 impl Errands {
     pub fn act(&mut self, sim: &mut Sim) {
-        self.take_answers(sim);
+        self.take_answers(sim, RECENT);
         if self.started == 0 || sim.dice.chance(0.4) {
             let (steps, within_ms) = random_plan(&mut sim.dice);
             begin(sim, &errand_key(self.started), Errand::CALL.start(steps, within_ms));
             sim.watch_outages_of(errand_key(self.started));
             self.started += 1;
         }
-        let recent = errand_key(self.started.saturating_sub(sim.dice.usize(1..20)));
+        let recent = errand_key(self.started.saturating_sub(sim.dice.usize(1..RECENT)));
         match sim.dice.u8(..10) {
             0 => {
                 let gateway = sim.any_gateway();
@@ -142,7 +147,8 @@ impl Errands {
         }
     }
 
-    fn take_answers(&mut self, sim: &mut Sim) {
+    /// The `recent` errands may yet be probed.
+    fn take_answers(&mut self, sim: &mut Sim, recent: usize) {
         for (client, errand, sent) in std::mem::take(&mut self.probes) {
             let Some(end) = sim.poll(client) else {
                 self.probes.push((client, errand, sent));
@@ -154,6 +160,9 @@ impl Errands {
                 sim.tally.note("errands probed");
             }
         }
+        let recent = (self.started.saturating_sub(recent)..self.started).map(errand_key);
+        let wanted = BTreeSet::from_iter(recent.chain(self.probes.iter().map(|it| it.1.clone())));
+        sim.go_on_watching(|it| wanted.contains(it));
     }
 
     fn judge(&mut self, sim: &mut Sim, errand: ObjectKey, sent: Duration, view: ErrandView) {
@@ -174,8 +183,11 @@ impl Errands {
         // If the time is put back after a jump, an object's expiry counts anew.
         if age >= ERRAND_LIFETIME && sim.tally.get("fault: clock jumped by hours or days") == 0 {
             let (since, outages) = (sent.saturating_sub(age), sim.outages_of(&errand));
-            let out = (outages.iter().filter(|it| it.end > since))
-                .map(|it| it.end - it.start.saturating_sub(OUTAGE_BEGINS_EARLIER_BY).max(since));
+            let out = outages.iter().map(|it| {
+                let is_failover = it.end - it.start >= SHORTEST_FAILOVER;
+                let lead = if is_failover { OUTAGE_BEGINS_EARLIER_BY } else { Duration::ZERO };
+                it.end.saturating_sub(it.start.saturating_sub(lead).max(since))
+            });
             assert!(
                 age < ERRAND_LIFETIME + out.sum(),
                 "{errand:?} answered a call after its deadline: {age:?} after a write at about \
@@ -188,7 +200,7 @@ impl Errands {
 
     /// Returns what is still unfinished, and panics at any error that waiting cannot fix.
     fn audit(&mut self, sim: &mut Sim) -> Result<(), String> {
-        self.take_answers(sim);
+        self.take_answers(sim, 0);
         let witness = object_key(Witness::NAME, WITNESS);
         let (fates, open_visits): (Vec<(String, Fate)>, u64) =
             read(sim, &witness, Witness::CALL.findings().into())?;
