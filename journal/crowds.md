@@ -40,13 +40,30 @@ The capacity was about 4,000 at its best. Six runs each, at 16,000 calls a secon
 | Without hyper, and with [payers' own passing places](bugs/stuck-calls-shut-out-neighbours.md) | 1,160 · 1,260 · 2,130 · 2,250 · 2,560 · 3,940 | 96 to 100 |
 | That, with the same hour's other fixes | 710 · 1,110 · 1,160 · 1,780 · 2,060 · 2,130 | 93 to 100 |
 
-Those two changes were not timed apart. In the last row a second node ran fewer turns, so the two hot objects seem to have been parted later. That was not traced.
+Those two changes were not timed apart. In the last row a second node ran fewer turns, so the two hot objects seem to have been parted later. [See below](#starved-nodes-part-hot-objects-later).
 
 At 10,000 calls a second the last row's build answered 650 to 3,930, and the first 490 to 4,240, which was more at the median.
 In a slower spell, at 20,000, the last row's build answered 120 to 900 and the first 130 to 1,380. Of payers, 83 to 89% got in within 1 s, against 42 to 87%.
 In those runs every call was answered from the fourth second after the flood on, and 80 to 100% in the third.
 
 **So half of the capacity is met in some runs at four times, and not at five.** Once refusing fills the core, only a proxy or more cores help.
+
+## Starved nodes part hot objects later
+
+Builds from before and after [the new rules for hot objects](hot-objects-stay-apart.md) ran side by side, at 12,000 calls a second. The later one has an hour's other changes too.
+Other work took up to 43% of the nodes' core, and the runs that lost least answered most. So the last column has only those that lost under 18%.
+
+| | Runs | Parted for load | After | Useful answers for each second of processor time | In the least starved runs |
+|---|---|---|---|---|---|
+| Before | 10 | 7 | 0 to 8 s, and three by about 2 s | 0 to 1,630, median 400 | 780 · 1,510 · 1,630 |
+| After | 10 | 4 | 2 to 6 s | 0 to 830, median 260 | 430 · 670 · 760 · 830 |
+| After, parted by hand beforehand | 6 | | | 20 to 1,210, median 160 | 970 · 1,210 |
+
+So the objects seem to part later, and that may cost a third or more. The runs are too few and too noisy to prove either.
+
+The likely cause was found by reading. An object moves only while its smoothed heat is a tenth of a thread, and goes to another site only once its shard has been behind for 0.7 s.
+By then a starved thread does little but refuse, so its objects no longer look hot. The old rule needed only single samples, 0.1 s apart.
+Letting an overloaded shard give away its warmest object, whatever its heat, is worth a trial on a quiet machine.
 
 ## Nodes with client threads
 

@@ -19,6 +19,6 @@ So 24 halls are together about half of one rival to a quiet object, and each is 
 **Cost.** One count for each call to a shard that is behind, and up to 16 comparisons for one that asks to pass. A calm shard pays nothing.
 
 **What is left.** Four objects with slow calls still take the places of one that is called as often as they are, since a gateway cannot tell them from a flood over many objects.
-The fewer calls a gateway has, the less it can tell.
+So with 24 halls on a starved machine, 2% of the quiet calls were still refused in two runs, where 93% were without the fix. The fewer calls a gateway has, the less it can tell.
 
 **Tests.** `dozens_of_objects_that_share_a_crowd_leave_their_neighbours_their_calls` in `stories/windows.rs`, where 261 of 300 were refused, and the unit tests in `places.rs`.
