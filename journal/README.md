@@ -181,6 +181,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
 | [where-the-time-goes](where-the-time-goes.md) | The full size beside its limit, by stage, machine and thread, before and after each large change |
+| [a-lost-site-at-peak](a-lost-site-at-peak.md) | Short promises, a quicker backlog, and reads that go back to the copies |
 | [urgent-packets](urgent-packets.md) | Writes with little time to spare wait for no rest, fewer followers race, and why sharing nothing lost |
 | [rough-at-full-size](rough-at-full-size.md) | The rough on-sale's misses on 240 sites, a rush in one round trip, and one measure of lateness |
 | [bytes-between-nodes](bytes-between-nodes.md) | Where the bytes go, quotes for copies, and compression |

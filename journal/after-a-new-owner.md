@@ -1,6 +1,6 @@
 # What falls on a new owner
 
-The four changes to the node [were later taken back](tuning-that-was-taken-back.md).
+The four changes to the node [were later taken back](tuning-that-was-taken-back.md). Three were [written again](a-lost-site-at-peak.md).
 
 After a site was lost at peak, an orphan waited 801 ms in one full-size run, and 927 and 870 in two later ones. The target is 400. In the first, one object seemed to change its owner 113 times.
 

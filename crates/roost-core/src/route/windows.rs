@@ -32,7 +32,7 @@ const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
 /// behind a slow or a lost one in a small window.
 const FEW_HELD: u32 = 32;
 const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
-/// Calls that waited for a leader are a burst that takes seconds to work off. For this long after, a
+/// Resumed calls are a burst that takes seconds to work off. For this long after, a
 /// held call may wait longer.
 const CATCHES_UP_FOR: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_IN_CATCH_UP: Duration = Duration::from_secs(1);
@@ -49,8 +49,8 @@ pub(super) struct Windows {
     places: Places,
     /// Empty while every shard is calm.
     limits: BTreeMap<ShardId, Limit>,
-    /// When a call last waited for each shard to have a leader.
-    leaderless: Map<ShardId, Instant>,
+    /// When calls that a failure held up last began to leave for each shard.
+    resumed_at: Map<ShardId, Instant>,
 }
 
 struct Limit {
@@ -108,7 +108,6 @@ impl Windows {
     pub fn on_leaderless(&mut self, now: Instant, pending: &mut PendingRequest) {
         if self.on_leader_lost(now, pending.shard) {
             self.leave(pending);
-            self.leaderless.insert(pending.shard, now);
         } else if pending.in_flight.is_none_or(|(shard, _)| shard != pending.shard) {
             self.enter(now, pending);
         }
@@ -179,6 +178,7 @@ impl Windows {
             return;
         }
         (limit.grant, limit.told) = (Grant::Starting(0), now);
+        self.resumed_at.insert(shard, now);
         let is_starting = |limit: &Limit| matches!(limit.grant, Grant::Starting(_));
         let each = LEAST_RESUMED_PER_SECOND
             / self.limits.values().filter(|it| is_starting(it)).count() as f32;
@@ -246,7 +246,7 @@ impl Windows {
                     if limit.held.is_empty() { Duration::ZERO } else { now - limit.holds_since };
                 if limit.shedder.sheds(now, delay) || is_short_of_memory {
                     let catches_up = !is_short_of_memory
-                        && self.leaderless.get(shard).is_some_and(|&at| now - at < CATCHES_UP_FOR);
+                        && self.resumed_at.get(shard).is_some_and(|&at| now - at < CATCHES_UP_FOR);
                     let least = if catches_up { LONGEST_HOLD_IN_CATCH_UP } else { Duration::ZERO };
                     limit.held.take_late(now, least, &mut late);
                 }

@@ -328,6 +328,18 @@ fn nor_do_its_successors_when_it_is_lost() {
 }
 
 /// The deadline is 4 s, which leaves the rest of the promised 5 s for a slow clock or a starved node.
+/// It is replaced before any gateway has found its link silent, so no call was ever parked.
+#[test]
+fn nor_does_the_successor_of_one_that_falls_silent() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let load = bed.narrow_stream(20, CAPACITY * 8 / 10);
+    bed.run(secs(2), [&load]);
+    bed.sim.pause(bed.owner);
+    bed.run(secs(3), [&load]);
+    assert!(bed.sim.total(|counters| counters.held) > 0, "no window was ever full");
+    bed.assert_all_answered();
+}
+
 #[test]
 fn a_call_that_waited_for_a_leader_is_not_then_held_beyond_its_deadline() {
     let mut bed = Bed::new(&metros(&[5, 2]));
