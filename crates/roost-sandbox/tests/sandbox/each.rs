@@ -109,39 +109,30 @@ async fn a_named_run_is_neither_repeated_nor_taken_for_another() {
     assert_eq!(points(&cluster).await, all_but(3, &[7]));
 }
 
-/// Begins a run that takes two minutes, and returns its first fan once it has failed on a whole batch.
-async fn begin_failing_run(cluster: &Cluster) -> (Child, usize) {
-    let mut command = roost();
+/// A run that takes two minutes, whose call to the first fan is in doubt since the method is blocked.
+async fn with_a_call_in_doubt() -> (Cluster, Child) {
+    let (cluster, mut command) = (with_fans(&APP.replace("fan 7", "nobody")).await, roost());
+    cluster.run(&["block", "fan.award"]).await.unwrap();
     command.args(AWARD).args(["--rate", "1", "--dir"]).arg(cluster.path(""));
     command.stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true);
-    let (mut run, mut lines) = (command.spawn().unwrap(), String::new());
-    let mut failures = BufReader::new(run.stdout.as_mut().unwrap());
-    for _ in 0..3 {
-        failures.read_line(&mut lines).await.unwrap();
-    }
-    (run, lines.split([' ', ':']).nth(1).unwrap().parse().unwrap())
-}
-
-/// The killed run's last batch is in doubt, and stays so while the method is blocked.
-async fn with_calls_in_doubt() -> Cluster {
-    let cluster = with_fans(&APP.replace("fan 7", "nobody")).await;
-    cluster.run(&["block", "fan.award"]).await.unwrap();
-    begin_failing_run(&cluster).await.0.kill().await.unwrap();
-    cluster
+    let (mut run, mut line) = (command.spawn().unwrap(), String::new());
+    BufReader::new(run.stdout.as_mut().unwrap()).read_line(&mut line).await.unwrap();
+    assert!(line.starts_with("fan 0: "), "{line}");
+    (cluster, run)
 }
 
 #[tokio::test]
 async fn a_long_run_asks_its_silent_objects_again() {
-    let cluster = with_calls_in_doubt().await;
-    let (_run, silent) = begin_failing_run(&cluster).await;
+    let (cluster, _run) = with_a_call_in_doubt().await;
     cluster.run(&["unblock", "fan.award"]).await.unwrap();
     cluster.skip_minutes(1).await;
-    until("it is asked again", async || points(&cluster).await[silent] == 1).await;
+    until("it is asked again", async || points(&cluster).await[0] == 1).await;
 }
 
 #[tokio::test]
 async fn a_run_stops_while_the_keys_of_its_silent_objects_are_good() {
-    let cluster = with_calls_in_doubt().await;
+    let (cluster, mut run) = with_a_call_in_doubt().await;
+    run.kill().await.unwrap();
     cluster.skip_minutes(5).await;
     let failure = cluster.run(&AWARD).await.unwrap_err();
     assert!(failure.contains("have given no answer"), "{failure}");
