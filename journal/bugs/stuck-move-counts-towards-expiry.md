@@ -9,6 +9,6 @@ Found by a model tester, on real processes. Both were gaps in [the rule for outa
 
 **Dropped.** Leaving out every move: a busy object would gain a little with each, and need a write of its row.
 
-**Cost.** A comparison for each input and each arrival. A leap of the time during a move makes that object's expiry later by as much.
+**Cost.** A comparison for each input and each arrival. A move counts only from the last leap of the time, or an errand outlived its span by hours.
 
 **Tests.** `an_object_has_what_was_left_of_its_span_after_it_was_stuck_between_two_shards` and `a_shut_tenants_object_is_kept_though_the_time_is_put_back`.

@@ -163,7 +163,8 @@ impl Owner<'_> {
         let left_at = header.convergence.cluster_time(header.time);
         let object = self.instantiate(&key, header, Life::Here);
         self.with(object, |owner, object| {
-            object.discount_transit(&owner.txn, left_at);
+            // A leap of the time is no delay.
+            object.discount_transit(&owner.txn, left_at.max(owner.state.last_leap.time()));
             owner.tasks().adopt_failed_work(object);
             owner.tasks().sweep_old_timers(object);
             list_resident(&mut owner.txn, &owner.node.bulletins, object, !is_newborn);

@@ -66,7 +66,7 @@ pub(super) struct LeaderState {
     pub results_in_handover: Vec<(EffectTicket, Result<Bytes, Failure>)>,
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
-    last_leap: LastLeap,
+    pub last_leap: LastLeap,
     outages: OutageRecord,
     /// When the last flush was and what it saw of the log, unless something has happened since.
     flushed: Option<(Instant, LogState)>,

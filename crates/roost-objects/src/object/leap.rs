@@ -30,6 +30,10 @@ impl LastLeap {
         }
     }
 
+    pub fn time(&self) -> Timestamp {
+        self.0
+    }
+
     pub fn apply(&self, header: &mut Header, now: Timestamp) {
         header.convergence = header.convergence.after_leap(header.time, self.0.min(now));
     }
