@@ -62,6 +62,8 @@ So the target of 0.5% is **still missed**: for writes on `rough-30.json`, for re
 - **A site's links are slow together.** A shard fled to the third site of its metro, whose link was slow too but not yet reported, and fled again 200 ms later.
   A long detour shows that every shorter one has lost, so a member on such a way is now passed over.
 - **A site whose shards were all led next door got no reservations**, since its gateway vouched for it only with a lease of its own.
+- **Leads bounced on thirty real machines**, since no member knew how often the others had handed over. A shard now
+  [rests for longer after each change](bugs/leads-bounced-beside-a-slow-link.md).
 
 ## What no leader mends
 

@@ -11,6 +11,7 @@ use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::{Instant, backoff};
 use roost_types::wire::raft::QUORUM;
 
+use super::rest::Rest;
 use super::siting::Siting;
 use crate::host::Host;
 use crate::log::PersistentState;
@@ -44,6 +45,8 @@ pub struct Handover {
 pub struct HandoverBackoff {
     last_tried: Instant,
     tries: u32,
+    /// Unlike the tries, it counts what other members have done too.
+    pub rest: Rest,
 }
 
 impl HandoverBackoff {
@@ -77,7 +80,7 @@ impl HandoverBackoff {
     }
 
     fn on_try(&mut self, now: Instant) {
-        *self = Self { last_tried: now, tries: self.recent_tries(now) + 1 };
+        (self.last_tried, self.tries) = (now, self.recent_tries(now) + 1);
     }
 }
 
@@ -120,8 +123,8 @@ impl Handover {
             member.state.shard,
             order.iter().filter(|&it| *it == cx.me || is_eligible(it)),
         ) {
-            Some(best)
-                .filter(|best| is_eligible(best) && has_room(best) && backoff.allows_urgent(now))
+            let is_time = backoff.rest.is_over(cx) && backoff.allows_urgent(now);
+            Some(best).filter(|best| is_eligible(best) && has_room(best) && is_time)
         } else {
             let mut ahead = order.iter().take_while(|&&node| node != cx.me);
             let has_room = ahead.clone().all(has_room);
@@ -130,7 +133,8 @@ impl Handover {
             let leaves_gap = copied.is_some_and(|((index, at), backed_up)| {
                 backed_up < index && now - at < LONGEST_WAIT_FOR_BACKUP
             });
-            (has_room && !leaves_gap && backoff.allows(now, since)).then_some(first)
+            let is_time = backoff.rest.is_over(cx) && backoff.allows(now, since);
+            (has_room && !leaves_gap && is_time).then_some(first)
         }?;
         backoff.on_try(now);
         // The log takes a commit to drain, which on slow disks is far longer than a round trip.

@@ -6,6 +6,7 @@
 mod downtime;
 mod handle;
 mod handover;
+mod rest;
 mod siting;
 
 use std::sync::Arc;

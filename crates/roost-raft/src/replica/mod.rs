@@ -76,6 +76,7 @@ impl Replica {
         RaftMessage { term, body, .. }: RaftMessage,
     ) {
         self.keep_up_with(cx, host, term);
+        self.handover_backoff.rest.note_term(cx, self.member.state.term());
         if let Role::Leading(leadership) = &mut self.role {
             leadership.wake();
         }

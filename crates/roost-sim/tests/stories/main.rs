@@ -87,6 +87,7 @@ mod queues;
 mod ranks;
 mod raw;
 mod reads_that_write;
+mod refuges;
 mod regions;
 mod removed_rows;
 mod repairs;
