@@ -291,8 +291,9 @@ fn a_shard_that_a_full_refuge_gives_away_does_not_flee_back_to_it() {
     sale.run(secs(2));
     assert!(sale.loads().keys().all(|&(node, _)| node == refuge), "{:?}", sale.loads());
     sale.set_loads(0.35);
-    let (moves, failed) = sale.come_to_rest().expect("the handovers never end");
-    assert!(moves <= 2 && failed == 0, "{moves} moves, and {failed} calls failed");
+    let parting = sale.run(secs(4));
+    assert!(parting.moves <= 2 && parting.elections <= 4, "{parting:?}");
+    assert_eq!(sale.run(secs(5)), CALM);
 }
 
 #[test]
