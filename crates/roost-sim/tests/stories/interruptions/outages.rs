@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_core::owner::Presence;
 use roost_sim::{Seed, Sim, metros, ms, secs};
 use serde_json::json;
 
@@ -150,11 +151,17 @@ fn an_object_has_what_was_left_of_its_span_after_it_was_stuck_between_two_shards
     call(&mut sim, "open", json!({"seats": 1}));
     sim.run_for(AGE);
     let london = ["lon1", "lon2", "lon3", "lon4", "lon5"].map(|it| sim.node(it));
+    let (shard, leader) = sim.holding_lease(&hall()).unwrap();
     sim.begin_move(sim.node("nyc1"), &hall(), sim.site("lon1"));
-    assert!(sim.run_until(secs(2), |sim| sim.holding_lease(&hall()).is_none()));
+    // Before that has committed, since its record may be sent at once.
+    assert!(sim.run_until(secs(2), |sim| {
+        let rows = sim.core(leader).unwrap().shards().storage().latest(shard, &(&hall()).into());
+        matches!(Presence::of(&rows), Presence::Left(_))
+    }));
     sim.isolate(&london);
-    sim.run_for(OUTAGE);
+    sim.run_for(secs(2));
     assert_eq!(sim.holding_lease(&hall()), None, "it is to be stuck");
+    sim.run_for(OUTAGE);
     sim.heal();
     assert!(sim.run_until(secs(10), |sim| sim.holding_lease(&hall()).is_some()));
     assert_expires_after(&mut sim, LIFETIME - AGE);
