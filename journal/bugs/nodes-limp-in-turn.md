@@ -12,3 +12,5 @@ We first suspected the leaders' verdicts, and hosts that are all starved alike. 
 **Cost.** A machine that stays four to sixteen times as late is relieved 8 s later or more, also if it is shedding calls meanwhile. See [the figures](../shared-hosts.md#what-nodes-did-to-themselves).
 
 **Tests.** The stories `no_shard_moves_while_each_host_in_turn_is_busy_for_a_spell` and `a_node_whose_host_stays_busy_limps_though_the_others_lose_time_too`.
+
+**A second fault.** The second story soon failed after unrelated changes. A host that is always busy passes three reviews in ten, and each of those undid a late one, so the 10 s took over 20 on one seed of four. A timely review now undoes half as much. By that run's recorded reviews the node limps after 17 s. The story is unchanged.

@@ -47,7 +47,8 @@ pub(super) struct RoundLateness {
     /// Of each review, with the time that it covers. Newest first.
     reviews: VecDeque<(Stalls, Duration)>,
     neighbours: BTreeMap<NodeId, (LatenessReport, Instant)>,
-    /// The time for which it has been found late, less that for which it has not.
+    /// The time for which it has been found late, less half of that for which it has not. Even a host
+    /// that is always busy passes three reviews in ten.
     late_for: Duration,
     /// While it is slow: when it was last found so.
     ailed_at: Option<Instant>,
@@ -90,7 +91,7 @@ impl RoundLateness {
         let is_late = is_late_by(waits[0], TIMES_AS_LATE);
         self.late_for = match is_late {
             true => LONGEST_SPELL.min(self.late_for + span.min(REPORT_LASTS)),
-            false => self.late_for.saturating_sub(span),
+            false => self.late_for.saturating_sub(span / 2),
         };
         let ails =
             self.late_for >= LONGEST_SPELL || waits.iter().all(|&wait| is_late_by(wait, FAR_LATER));
