@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use roost_client::{Client, Method};
@@ -19,7 +20,7 @@ fn contents(export: &str) -> Vec<String> {
     let content = |it: Value| {
         // Each import adds to the row of lives, `n`.
         let rows = it["rows"].as_array().unwrap().iter().filter(|row| row[0] != "bg==");
-        let rows: Vec<_> = rows.map(without_version).collect();
+        let rows: Vec<_> = rows.filter_map(lasting_part).collect();
         json!([it["class"], it["id"], rows]).to_string()
     };
     let mut contents: Vec<_> = records.filter(|it| it["rows"].is_array()).map(content).collect();
@@ -27,17 +28,19 @@ fn contents(export: &str) -> Vec<String> {
     contents
 }
 
-/// A write in a cluster's first moments leaves a row that begins with its version, which an import raises.
-fn without_version(row: &Value) -> Value {
+/// The row of the last write, `u`, also has its version, which an import raises, and the outages since, to
+/// which a restore adds. An object may have that row for its outages alone.
+fn lasting_part(row: &Value) -> Option<Value> {
     use base64::prelude::{BASE64_STANDARD, Engine};
 
     let bytes = |text: &Value| BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
     if bytes(&row[0]) != b"u" {
-        return row.clone();
+        return Some(row.clone());
     }
-    let value = bytes(&row[1]);
-    let last_of_varint = value.iter().position(|byte| byte & 0x80 == 0).unwrap();
-    json!([row[0], value[last_of_varint + 1..]])
+    let (_version, at, span, refused_since, outages): (u64, u64, Option<Duration>, Option<u64>, _) =
+        roost_core::codec::decode(&bytes(&row[1])).unwrap();
+    let is_for_outages = span.is_none() && refused_since.is_none() && Duration::ZERO < outages;
+    (!is_for_outages).then(|| json!([row[0], at, span, refused_since]))
 }
 
 /// Returns whether it succeeded. `path` is a name of standard input.
