@@ -32,14 +32,15 @@ fn contents(export: &str) -> Vec<String> {
 /// which a restore adds. An object may have that row for its outages alone.
 fn lasting_part(row: &Value) -> Option<Value> {
     use base64::prelude::{BASE64_STANDARD, Engine};
+    type LastWrite = (u64, u64, Option<Duration>, Option<u64>, Duration);
 
     let bytes = |text: &Value| BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
     if bytes(&row[0]) != b"u" {
         return Some(row.clone());
     }
-    let (_version, at, span, refused_since, outages): (u64, u64, Option<Duration>, Option<u64>, _) =
+    let (_version, at, span, refused_since, outages): LastWrite =
         roost_core::codec::decode(&bytes(&row[1])).unwrap();
-    let is_for_outages = span.is_none() && refused_since.is_none() && Duration::ZERO < outages;
+    let is_for_outages = span.is_none() && refused_since.is_none() && !outages.is_zero();
     (!is_for_outages).then(|| json!([row[0], at, span, refused_since]))
 }
 
