@@ -104,7 +104,7 @@ impl Sim {
 
     /// Nothing is done while a clock among them has kept running, so a node that fails to take its
     /// time fails the story. The exceptions are a lone clock that three wall clocks are far ahead of,
-    /// and another metro's time that three are far behind.
+    /// another metro's time that three are far behind, and clocks that have missed a jump back.
     pub(crate) fn end_any_wait_for_time_among(&mut self, nodes: &[NodeId]) {
         let waiting = Vec::from_iter(nodes.iter().copied().filter(|&id| self.awaits_order(id)));
         if waiting.is_empty() {
@@ -118,6 +118,9 @@ impl Sim {
             }
             _ if self.only_strangers_far_ahead_keep_time(&keepers, &waiting) => {
                 self.tally.note("waits beside a metro that is ahead");
+            }
+            _ if self.have_missed_a_jump_back(&keepers, &waiting) => {
+                self.tally.note("waits beside clocks that missed a jump back");
             }
             _ => return,
         }
@@ -157,6 +160,13 @@ impl Sim {
             let has_run = is_member && boot.as_ref().is_some_and(|it| it.has_measured_time);
             assert!(!has_run, "nodes wait for the time, though machine {id} has not rebooted");
         }
+    }
+
+    /// Whether each waiting node knows of an order that no keeper has carried out. Their time may then be
+    /// the very one that the operator has rejected.
+    fn have_missed_a_jump_back(&self, keepers: &[NodeId], waiting: &[NodeId]) -> bool {
+        let jumps_back = |&id: &NodeId| self.core(id).map(|it| it.context().clock.setbacks());
+        keepers.iter().map(jumps_back).max() < waiting.iter().map(jumps_back).min()
     }
 
     fn only_strangers_far_ahead_keep_time(&self, keepers: &[NodeId], waiting: &[NodeId]) -> bool {

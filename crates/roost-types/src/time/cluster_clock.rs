@@ -282,6 +282,11 @@ impl ClusterClock {
         self.start.is_none()
     }
 
+    /// How many accepted jumps back it knows of.
+    pub fn setbacks(&self) -> u32 {
+        self.setbacks
+    }
+
     /// The latest that this node has heard of.
     pub fn era(&self) -> Era {
         self.era
