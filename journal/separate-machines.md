@@ -434,3 +434,39 @@ The reports all came back this time. Each machine kept a compressed summary of a
 
 1. **One machine of 32 cores that does nothing else.** Where does the time go at full size on the hard seed, now that ids follow from it and any leader parts hot objects? Which of a lost site, twice the load and the rough on-sale is worst? A machine beside compilers spoils these runs.
 2. **Thirty machines,** once starved nodes and hot objects are mended. In turn with `b0f5fb7a` and beside the floor, what do near writes take, and do elections, moves and far reads come back to 0.4.0's? Only real hosts withhold time as real hosts do.
+
+## The ninth time
+
+[Where the time goes](where-the-time-goes.md#before-the-collapses-were-mended-2334549d) answers the first question.
+
+Thirty 8-core EPYC machines and one for the leading generator, at 250,000 requests/s on a million objects, smooth, 10 s after 6 of warm-up. `fdca7e54` and `b0f5fb7a` took turns, both in 64 codegen units, each run on a fresh cluster. No answer was wrong, and none was missing.
+**This set was far calmer than the eighth's,** so it says little about starved nodes. Times are p50 / p99 in ms.
+
+| Seed | The floor nearest in time | `fdca7e54` | Withheld | Elections | `b0f5fb7a` | Withheld | Elections |
+|---|---|---|---|---|---|---|---|
+| 9101 | 3.4 / 17 | 6.7 / **33** | 10% | 80 | 6.8 / **19** | 9% | 42 |
+| 9102 | 3.0 / 7.0 | 7.0 / **20** | 11% | 8 | 6.7 / **19** | 10% | 15 |
+| 9103 | 3.4 / 12 | 6.7 / **18** | 11% | 9 | 7.0 / **23** | 12% | 17 |
+| 9101 again | 3.5 / 22 | 7.8 / **37** | 16% | 94 | 8.1 / **82** | 13% | 149 |
+
+**The p99 does not rank the builds, and the target of 1.25 times the floor is missed,** at 1.5 to 2.8 times. The floor itself varied threefold. Two things differ in every pair:
+
+| | `fdca7e54` | `b0f5fb7a` |
+|---|---|---|
+| Requests/s for each core | 4,020 to 4,110 | 3,720 to 3,770 |
+| Packets for each write | 3.6 to 3.9 | 4.1 to 4.6 |
+
+Snapshot reads from another continent had a p90 of 8 to 11 ms in both, but for the last pair, with 18 against 158.
+
+**Leads bounce while a link is slow.** Seed 9101 aims slow links at Tokyo for 3 s. In that time its shards were handed over 80 times, and one of them twelve times, while the p99 went from 20 ms to 147. Both builds do it, and no dilated run had shown it. `9a52bb83` then gave leads a rest, which has not run on machines.
+
+**Two of Tokyo's six sites frozen,** 4 s into 12, one run each:
+
+| | Withheld | Longest wait for an orphan | Near writes' p99 in the seconds after |
+|---|---|---|---|
+| `fdca7e54` | 22% | **2.2 s** | 1,991 · 770 · 58 |
+| `b0f5fb7a` | 17% | 1.4 s | 1,352 · 1,319 · 61 |
+
+The new build was worse, since [its survivors refused the backlog](bugs/quick-failover-sheds-its-backlog.md). That was fixed afterwards, in the simulator. A first try of it froze nothing, because each machine had worked out the moment from its own clock.
+
+**We did not go to 240 machines,** since thirty do not meet their target. The dilated full size on [shared hosts](shared-hosts.md) stands in for them.
